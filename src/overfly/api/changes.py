@@ -27,6 +27,7 @@ from fastapi import APIRouter, Header, Query, Request, Response
 from starlette.responses import StreamingResponse
 
 from overfly.aio.bridge import awaited
+from overfly.aio.duties import start_duty
 from overfly.api.access import OBSERVERS_TOO, holder_of
 from overfly.api.cursors import Cursors
 from overfly.api.replies import STREAM_HEADERS, refuse_other_parameters, respond
@@ -112,7 +113,7 @@ class _Feed:
         if (owner := None if who.sees_all else who.owner) not in self._waiting:
             self._waiting[owner] = _Audience(asyncio.Future(), time.monotonic() + KEEP_ALIVE_WALL_S)
         if self._polling is None or self._polling.done():
-            self._polling = asyncio.create_task(self._poll())
+            self._polling = start_duty(self._poll())
         return await asyncio.shield(self._waiting[owner].news)
 
     async def _poll(self) -> None:

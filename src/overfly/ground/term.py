@@ -69,6 +69,17 @@ class Term:
         if callback := self._timers.pop(timer, None):
             callback()
 
+    def keep(self, duty: Callable[[], Awaitable[None]]) -> None:
+        """As `spawn`, for a duty that nobody asks for again. If it fails the term ends, and the next starts it anew."""
+
+        async def or_resign() -> None:
+            try:
+                await duty()
+            except Unavailable:
+                self.resign()
+
+        self.spawn(or_resign)
+
     def spawn(self, work: Callable[[], Awaitable[None]]) -> None:
         """Run the coroutine function `work` in the background. If it raises `Deposed`, resign the leadership."""
 

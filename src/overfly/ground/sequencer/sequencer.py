@@ -209,13 +209,13 @@ class Sequencer:
         self._versions.begin()
         self.succession.begin()
         self.term.spawn(self.jobs.tally_inherited)
-        self.term.spawn(self.watch.watch)
-        self.term.spawn(partial(self._vacating.watch, self._overstays.review))
-        self.term.spawn(self.learning.watch)
-        self.term.spawn(self._exchanges.watch)
+        self.term.keep(self.watch.watch)
+        self.term.keep(partial(self._vacating.watch, self._overstays.review))
+        self.term.keep(self.learning.watch)
+        self.term.keep(self._exchanges.watch)
         self._forecasts.begin()
-        self.term.spawn(self._savings.watch)
-        self.term.spawn(self._keep_flight_recent)
+        self.term.keep(self._savings.watch)
+        self.term.keep(self._keep_flight_recent)
 
     async def _read_records(self, keys: list[str]) -> list[JobRecord]:
         """Return the records of these live jobs. One that cannot be read is left as it is, since it may have ended."""

@@ -21,6 +21,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from overfly.aio.duties import start_duty
 from overfly.contacts.notices import COMMITTED, NoticeFile
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
@@ -303,7 +304,7 @@ class _HostRun:
 
     async def run(self, injector: Injector, keep_mb: float, on_ready: Callable[[Status], None]) -> None:
         supervisor = self._supervisor
-        following = asyncio.create_task(follow_wall_clock(supervisor.clock, self._bundle.cluster))
+        following = start_duty(follow_wall_clock(supervisor.clock, self._bundle.cluster))
         with ExitStack() as stack:
             stack.callback(following.cancel)
             stack.callback(self._usage.stop_sampling)

@@ -10,6 +10,7 @@ import asyncio
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import TypeVar
 
+from overfly.aio.duties import start_duty
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.ports import Entry
@@ -25,7 +26,6 @@ T = TypeVar("T")
 class EtcdRecords:
     def __init__(self, member: Member) -> None:
         self._member = member
-        self._calls: set[asyncio.Task[None]] = set()
 
     def get(self, key: str) -> Future[Entry | None]:
         return self._read(lambda state: state.get(key))
@@ -86,7 +86,5 @@ class EtcdRecords:
             # The delay keeps a caller that retries at once from spinning.
             loop.call_later(POLL_WALL_S, future.fail, error)
 
-        task = loop.create_task(attempt())
-        self._calls.add(task)
-        task.add_done_callback(self._calls.discard)
+        start_duty(attempt())
         return future

@@ -16,6 +16,7 @@ from typing import Any
 
 import uvloop
 
+from overfly.aio.duties import until_a_duty_fails
 from overfly.ground.workers import workers_wanted
 from overfly.imaging.imager import check_ops
 from overfly.model.errors import OverflyError
@@ -116,7 +117,7 @@ def until_signalled(work: Coroutine[Any, Any, None]) -> bool:
     """
 
     async def main() -> bool:
-        task, signalled = asyncio.create_task(work), asyncio.Event()
+        task, signalled = asyncio.create_task(until_a_duty_fails(work)), asyncio.Event()
 
         def stop(number: signal.Signals) -> None:
             signalled.set()

@@ -13,6 +13,7 @@ from contextlib import ExitStack
 
 from msgspec.structs import replace
 
+from overfly.aio.duties import start_duty
 from overfly.imaging.registry import not_installed
 from overfly.model.almanac import Almanac
 from overfly.model.fleet_file import load_fleet, with_files_copied
@@ -113,7 +114,7 @@ class _Run:
         )
 
     async def _play_with_pulses(self) -> None:
-        pulses = asyncio.create_task(self._pulse())
+        pulses = start_duty(self._pulse())
         try:
             await self._play()
         finally:

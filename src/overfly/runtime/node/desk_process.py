@@ -15,6 +15,7 @@ from pathlib import Path
 
 import uvloop
 
+from overfly.aio.duties import start_duty
 from overfly.aio.rpc import BlockingChannel, Message
 from overfly.api import relay_to
 from overfly.model.ports import Records
@@ -52,7 +53,7 @@ class DeskProcess:
                 BlockingChannel[None](ours, None).send(self._start)
                 process = spawn(_run_desk, stdin=theirs.fileno())
             streams = await asyncio.open_unix_connection(sock=ours)
-            watch = asyncio.create_task(_kill_if_frozen(process))
+            watch = start_duty(_kill_if_frozen(process))
             with suppress(EOFError):
                 await RecordsServer(streams).run(records)
             watch.cancel()

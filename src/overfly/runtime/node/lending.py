@@ -14,6 +14,7 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Collection, Iterable
 
+from overfly.aio.duties import start_duty
 from overfly.aio.rpc import Channel, Streams
 from overfly.model.timeouts import (
     BEAT_WALL_S,
@@ -71,7 +72,7 @@ class Borrower:
         """Attend to a lender's connection until it ends."""
         channel = Channel[Offer | Outcome]((reader, writer), Offer | Outcome)
         loan = self._offers[lender] = Loan(channel, lender)
-        watching = asyncio.create_task(self._watch(loan))
+        watching = start_duty(self._watch(loan))
         try:
             while (word := await channel.receive()) and not self._is_cut_from(lender):
                 loan.patience_wall_s = CALL_WALL_S if loan in self._pool.loans else FROZEN_WALL_S

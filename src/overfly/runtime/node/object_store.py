@@ -20,6 +20,7 @@ from typing import TYPE_CHECKING, TypeVar
 from obstore.exceptions import BaseError
 from obstore.store import S3Store
 
+from overfly.aio.duties import start_duty
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.product_store import ProductStoreSettings
@@ -34,7 +35,6 @@ T = TypeVar("T")
 class S3ObjectStore:
     def __init__(self, settings: ProductStoreSettings, owner: str = "") -> None:
         self._settings, self.url, self.owner = settings, settings.url, owner
-        self._calls: set[asyncio.Task[None]] = set()
 
     def put(self, name: str, data: bytes) -> Future[None]:
         async def put(store: S3Store) -> None:
@@ -78,8 +78,7 @@ class S3ObjectStore:
             except (BaseError, OSError, ValueError) as error:
                 soon(result.fail, Unavailable(f"the object store {self.url} fails ({type(error).__name__})"))
 
-        self._calls.add(task := asyncio.create_task(run()))
-        task.add_done_callback(self._calls.discard)
+        start_duty(run())
         return result
 
 

@@ -26,6 +26,7 @@ from typing import Any, NamedTuple
 from msgspec import Raw
 from msgspec.structs import replace
 
+from overfly.aio.duties import start_duty
 from overfly.aio.rpc import BlockingChannel, Channel, Message
 from overfly.model import codec
 from overfly.model.almanac import FleetVersion
@@ -410,7 +411,7 @@ class PlannerPool:
         self._workers.append(worker)
         self._spares += [worker] * is_spare
         watching = [
-            asyncio.create_task(watch(worker, ready.pid))
+            start_duty(watch(worker, ready.pid))
             for watch in (self._dismiss_if_frozen, self._dismiss_if_still)
         ]
         try:

@@ -6,6 +6,7 @@ from functools import partial
 
 import uvloop
 
+from overfly.aio.duties import until_a_duty_fails
 from overfly.planning.moves import Proposer
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.layout import Deployment
@@ -18,7 +19,7 @@ from overfly.security.rejections import Rejections
 
 def run_planning_host(deployment: Deployment, name: str, planner: Proposer) -> None:
     """Plan for ever. `name` is the one in the host's certificate."""
-    uvloop.run(_lend(deployment, name, start_fork_server(planner)))
+    uvloop.run(until_a_duty_fails(_lend(deployment, name, start_fork_server(planner))))
 
 
 async def _lend(deployment: Deployment, name: str, fork_server: socket.socket) -> None:

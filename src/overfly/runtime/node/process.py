@@ -10,6 +10,7 @@ import itertools
 import os
 import signal
 import socket
+import threading
 import time
 from collections.abc import Callable, Coroutine, Mapping
 from functools import partial
@@ -86,6 +87,7 @@ class NodeProcess:
         self._deployment = deployment = replace(deployment, fleet=self._fleet)
         self._name = name
         self._contacts = contacts
+        self._stand_in: threading.Thread | None = None
         self._stats = NodeStats(deployment.folders.stats, deployment.fleet)
 
     def run(self, planner: Proposer, *, founding: bool) -> None:
@@ -250,7 +252,7 @@ class NodeProcess:
             core.membership.unread = self._inbox.unread
             core.membership.set_back_s = host.clock.set_back_s
             host.network.start(self._inbox.hear)
-            start_stand_in(core.membership.stand_in, host.spare_network)
+            self._stand_in = start_stand_in(core.membership.stand_in, host.spare_network)
         core.is_first_start = not self._stats[name, Stat.BEFORE_S]
         core.start()
         host.follow_world()
@@ -265,6 +267,8 @@ class NodeProcess:
             await asyncio.sleep(ROUND_WALL_S)
             if name in self._fleet.sites:
                 host.clock.extend(self._fleet.sites.index(name))
+            if self._stand_in and not self._stand_in.is_alive():
+                raise RuntimeError("the stand-in has ended")
             host.follow_world()
             host.disk.sync()
             if beat % round(scrub_wall_s / ROUND_WALL_S) == 0:

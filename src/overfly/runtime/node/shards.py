@@ -9,6 +9,7 @@ import os
 import socket
 from collections.abc import Callable
 
+from overfly.aio.duties import start_duty
 from overfly.aio.rpc import Channel, Message
 from overfly.model.errors import OverflyError
 from overfly.model.ports import Seat, ShardLoss
@@ -37,7 +38,6 @@ class ForkedShards:
         self.host, self._fork_server, self.count_lag = host, fork_server, count_lag
         self.ticks = 0
         self.running: dict[Seat, ForkedShard] = {}
-        self._tasks: set[asyncio.Task[None]] = set()
 
     def cpu_s(self) -> float:
         """Return the processor time that all of this site's shards have used, including those that have ended."""
@@ -62,8 +62,7 @@ class ForkedShards:
         with theirs:
             socket.send_fds(self._fork_server, [SHARD], [theirs.fileno()])
         shard = self.running[seat] = ForkedShard(self, seat)
-        self._tasks.add(task := asyncio.create_task(shard.run(ours)))
-        task.add_done_callback(self._tasks.discard)
+        start_duty(shard.run(ours))
 
 
 class ForkedShard:

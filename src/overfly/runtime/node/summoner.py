@@ -9,6 +9,7 @@ from collections.abc import Callable
 from contextlib import closing, suppress
 from functools import partial
 
+from overfly.aio.duties import start_duty
 from overfly.aio.rpc import Channel, Message, Streams
 from overfly.ground.stream.messages import ToSequencer
 from overfly.model.ports import Seat, ShardLoss
@@ -61,7 +62,7 @@ class SummonedShard:
         self._site: Channel[Lost] | None = None
         self._later = asyncio.get_running_loop().call_later
         self.has_called = False
-        self.task = asyncio.create_task(self._hear_site())
+        self.task = start_duty(self._hear_site())
         self._later(FROZEN_WALL_S, lambda: None if self.has_called else self._lost("unreachable"))
 
     @property

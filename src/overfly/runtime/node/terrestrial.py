@@ -20,6 +20,7 @@ from collections.abc import Awaitable, Callable, Collection, Mapping
 from contextlib import suppress
 from functools import partial
 
+from overfly.aio.duties import start_duty
 from overfly.aio.frames import LENGTH_BYTES, frame, read_frame
 from overfly.aio.rpc import Streams
 from overfly.model import codec
@@ -137,7 +138,7 @@ class Terrestrial:
         """Start listening for other stations. `hear` gets each sender and message, but never before this returns."""
         self._hear = hear
         listener = socket.create_server(self._addresses[self._name])
-        self._server = asyncio.create_task(self._identity.answer(_SERVICE, listener, self, self._listen))
+        self._server = start_duty(self._identity.answer(_SERVICE, listener, self, self._listen))
 
     def __contains__(self, caller: object) -> bool:
         """Return whether `caller` may connect."""
@@ -163,7 +164,7 @@ class Terrestrial:
             peer.waiting.append(message)
             peer.waiting_bytes += len(message)
             if peer.task is None:
-                peer.task = asyncio.create_task(self._keep(peer, station))
+                peer.task = start_duty(self._keep(peer, station))
 
     async def call_witness(self, station: str) -> Streams:
         """Open a stream to a station's `witness`. Raises OSError if the station cannot be reached."""

@@ -18,6 +18,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from overfly.aio.duties import start_duty
 from overfly.dtn.pacing import Pacer
 from overfly.dtn.wire.bundles import node_id
 from overfly.dtn.wire.errors import Unroutable, Untrusted, WireError
@@ -87,7 +88,7 @@ class Link:
         timely = self.contact.start_s - ahead_s <= self._clock.now() < self.contact.end_s - ahead_s - SKEW_S
         if wanted and timely and self.may_write():
             self._connection = self._radio.connection(self, to=self.contact.peer)
-            self._dialling = asyncio.create_task(self._connect(self._connection))
+            self._dialling = start_duty(self._connect(self._connection))
 
     def expects_call(self) -> bool:
         begun = self._clock.now() >= self.contact.start_s - self._timeouts.dial_ahead_s - SKEW_S

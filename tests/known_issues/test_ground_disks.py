@@ -59,8 +59,8 @@ def test_a_disk_with_room_to_spare_has_room_for_a_salvage(
         assert spare_bytes <= 0 or copied_bytes <= usage.free
 
 
-@known_issue_with_control("a piece from orbit that is not durable within 10 s is discarded")
-def test_a_station_whose_syncs_are_slow_keeps_a_piece_from_a_satellite(
+@known_issue_with_control("a piece from orbit whose write is over two wall seconds late is discarded")
+def test_a_station_whose_syncs_take_seconds_keeps_a_piece_from_a_satellite(
     tmp_path: Path, is_triggered: bool
 ) -> None:
     stage = Stage(tmp_path, chain())
@@ -68,13 +68,14 @@ def test_a_station_whose_syncs_are_slow_keeps_a_piece_from_a_satellite(
     machine = stage.world.machines[stage.leader()]
 
     def sync() -> None:
-        stage.world.timeline.now_s += max(11, 0.5 * machine.speed) if is_triggered else 1
+        stage.world.timeline.now_s += 3 * machine.speed if is_triggered else 1
 
     machine.disk.sync, machine.store_deadline_s = sync, partial(store_deadline_s, machine)
     [(piece, data)] = cut(Output("x", "cap", 1), b"1", 1, 10, {}, 9000)
-    held = machine.core.store.take(
-        piece, data, stage.world.fleet.satellites[0].name, closes_s=stage.now_s + 600
-    )
+    for _ in range(2):
+        held = machine.core.store.take(
+            piece, data, stage.world.fleet.satellites[0].name, closes_s=stage.now_s + 600
+        )
     with promised():
         assert held is not None
 

@@ -55,15 +55,7 @@ def test_a_shard_repairs_its_jobs_though_its_clock_differs_from_the_sequencers(
     "steps_s",
     [
         pytest.param((1.5, 1, 2), id="0.5 s back"),
-        pytest.param(
-            (1.5, -1.5, 0),
-            id="3 s back",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AttributeError,
-                reason="a host sends no heartbeat while its clock stands, so its shard is replaced",
-            ),
-        ),
+        pytest.param((1.5, -1.5, 0), id="3 s back"),
     ],
 )
 def test_a_shards_time_follows_its_sequencers_and_never_goes_back(
@@ -89,4 +81,15 @@ def test_a_clock_that_is_set_back_on_a_shards_host_costs_only_that_host(stage: S
     assert {event["site"] for event in stage.all("shard_lost")} <= {host}
     assert [event["node"] for event in stage.all("elected")] == [leader]
     assert not stage.all("replanned") and not stage.record("first").ended
+    assert outcomes(stage.submit(FIRST_OPERATOR, later("j", 10))) == {201: 10}
+
+
+@pytest.mark.parametrize("back_s", [3, 9])
+def test_a_leader_whose_clock_is_set_back_a_little_keeps_its_term(stage: Skewed, back_s: float) -> None:
+    leader = stage.leader()
+    for ahead_s in (back_s / 2, -back_s / 2):
+        stage.clocks.ahead_s[leader] = ahead_s
+        stage.run(20)
+    assert [event["node"] for event in stage.all("elected")] == [leader]
+    assert not stage.all("shard_lost") and not stage.all("failure")
     assert outcomes(stage.submit(FIRST_OPERATOR, later("j", 10))) == {201: 10}

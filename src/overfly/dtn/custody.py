@@ -253,7 +253,11 @@ class Custody:
             relayed_from = None if origin in (peer, self._host.name) else (origin, source_route.issued_s)
             held = self._store.take(piece, data, peer, onward, self._links.closes_s(peer), relayed_from)
         if held is None:
-            self._links.transmit(peer, CustodySignal(refused=(data_bundle.sequence,)))
+            untaken = (data_bundle.sequence,)
+            signal = (
+                CustodySignal(again=untaken) if self._store.awaits(piece) else CustodySignal(refused=untaken)
+            )
+            self._links.transmit(peer, signal)
             return
         self._links.transmit(peer, CustodySignal(accepted=(data_bundle.sequence,)))
         if detour:
@@ -290,6 +294,7 @@ class Custody:
         """Handle a custody signal from `peer`: complete the hops that it accepted, and reroute the refused pieces."""
         for transit in self._answered(peer, signal.accepted):
             self._confirm(transit, peer)
+        self.forward(self._answered(peer, signal.again))
         if signal.refused:
             intact = [t for t in self._answered(peer, signal.refused) if self._is_intact(t)]
             if any(transit.source_route.spare for transit in intact):

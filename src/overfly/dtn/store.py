@@ -16,6 +16,10 @@ is sent one twice, it checks all that it has of it and all that comes. So a chan
 A piece must be transferred within one contact. If a slow host finishes writing a received piece only after the
 driver's deadline, the store discards the piece as if it had never arrived. One reading of the clock serves both for
 that decision and as the time of the `stored` event.
+
+A station whose every write is that slow would then take nothing. So it leaves such a piece on its disk for a while,
+without holding it, and asks for it again. The piece is then durable as its last byte comes, and needs no write.
+A write that is late by over `CALL_WALL_S` was a stall, and not a slow disk.
 """
 
 import math
@@ -35,13 +39,15 @@ from overfly.model.identity import JobId
 from overfly.model.plan import Output
 from overfly.model.ports import PIECES, SPOOLS, UNCLAIMED, Host, call_next_turn
 from overfly.model.real_sizes import WHOLE_BYTES
-from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, PATIENCE_WALL_S
 
 _decode = codec.decoder(Held)
 _SCRUB_BYTES = 8_000_000
 """How many bytes a scrub reads before it lets the node's other work run."""
 UNREADABLE_S, UNREADABLE_WALL_S = 1800, 120
 """How long a piece must have been unreadable to be set aside. The longer of the two times applies."""
+AWAITED_S = 900
+"""How long a piece that was written too slowly waits to come again, or `PATIENCE_WALL_S` if that is longer."""
 _MORE_READS = 3
 """How often a piece whose bytes were wrong is read again before it is deleted."""
 _FORGED = "a piece is not as its maker signed it"
@@ -87,6 +93,8 @@ class Store(Index):
         """The outputs of which no piece here, and none that comes, is taken on trust."""
         self._unreadable: set[Held] = set()
         self._aside: dict[tuple[Output, int], Held] = {}
+        self._awaited: dict[tuple[Output, int], Held] = {}
+        """The pieces that were durable too late. They are on the disk, but are held only if they come again."""
         self._serial = 0
         self.rations = Rations(host, self.jobs, on_ground=on_ground)
         self.account = DiskAccount(host)
@@ -139,7 +147,7 @@ class Store(Index):
         """Write a piece received from `source` to disk, and return its entry in the store.
 
         The piece is kept here unless it has a `source_route` to be forwarded on. `closes_s` is the end of the contact
-        that brought it, and sets a deadline for the write. If a new piece misses that deadline, it is discarded and
+        that brought it, and sets a deadline for the write. If a new piece misses that deadline, it is not held and
         None is returned. `relayed_from` is as in `Held`, and is written too, so that it outlasts a restart.
 
         None is also returned, and nothing is written, if the piece is not as it was made, is over its ration, or has no
@@ -147,6 +155,11 @@ class Store(Index):
         """
         if not self._admits(piece, data, source, is_to_keep=source_route is None):
             return None
+        if self.awaits(piece):
+            self._index(held := self._awaited.pop((piece.output, piece.index)))
+            held.seen(source, self._host.now())
+            self._log_runs("stored", [held], **{"from": source})
+            return held
         host, charge = self._host, self._charge_for(piece, len(data), source, source_route)
         if not self.rations.allows(source, piece.output.job, charge):
             return None
@@ -161,11 +174,30 @@ class Store(Index):
         if (now_s := host.now()) <= by_s:
             self._log_runs("stored", [held], t=round(now_s, 3), **{"from": source})
         elif is_new:
-            self.remove([held])
-            self._disk.sync()  # Otherwise a restart would find a piece that was never logged as stored.
+            self._unindex(held)
+            if self._on_ground and now_s <= by_s + CALL_WALL_S * host.speed:
+                self._await_again(held)
+            else:
+                self._delete(held)
+                self._disk.sync()  # Otherwise a restart would find a piece for which no room is booked.
             host.log("failure", kind="overrun", about=[host.name], jobs=[piece.output.job])
             return None
         return held
+
+    def awaits(self, piece: Piece) -> bool:
+        """Return whether `piece` was written too slowly, and will be taken without a write if it comes again."""
+        held = self._awaited.get((piece.output, piece.index))
+        return held is not None and held.piece == piece
+
+    def _await_again(self, held: Held) -> None:
+        host, place = self._host, (held.piece.output, held.piece.index)
+
+        def give_up() -> None:
+            if self._awaited.get(place) is held:
+                self._delete(self._awaited.pop(place))
+
+        self._awaited[place] = held
+        host.at(host.now() + max(AWAITED_S, PATIENCE_WALL_S * host.speed), give_up)
 
     def _admits(self, piece: Piece, data: bytes, source: str, *, is_to_keep: bool) -> bool:
         if not is_intact(piece, data):
@@ -425,8 +457,9 @@ class Store(Index):
 
     def _index(self, held: Held) -> None:
         output = held.piece.output
-        if self._aside and (replaced := self._aside.pop((output, held.piece.index), None)):
-            self._delete(replaced)
+        for unheld in (self._aside, self._awaited):
+            if unheld and (replaced := unheld.pop((output, held.piece.index), None)):
+                self._delete(replaced)
         self.jobs.setdefault(output.job, {}).setdefault(output, {})[held.piece.index] = held
         self.used_mb += held.piece.size_mb
         if held.resting:

@@ -29,7 +29,7 @@ from overfly.model.job import Answer, Delivery
 from overfly.model.messages import Holding, MissedContact
 from overfly.model.plan import BookedPass, Output
 from overfly.model.ports import StationHost
-from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, ROUND_WALL_S, SILENT_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, ROUND_WALL_S, SAMPLE_WALL_S, SILENT_WALL_S
 from overfly.model.vetting import Implausible
 
 REPEATS_PER_WALL_S = 20
@@ -66,6 +66,9 @@ class StationCore(Agent):
         self._forwarded_s = host.now()
         self._frozen_s, self._thawed_s = host.frozen_s, -math.inf
         self._ticked_s, self._lagged_s = host.now(), -math.inf
+        self._first_sent_s: dict[str, float] = {}
+        """When each site sent the first heartbeat that came while this station's clock read `_heard_at_s`."""
+        self._heard_at_s = -math.inf
         self._to_forward = InTurns[str](host, lambda job: self._forward(self.store.of_job(job)))
         self._to_report_holdings = InTurns[str](host, partial(self._report_holdings, is_repeat=True))
         self._held_up: set[str] = set()
@@ -125,6 +128,7 @@ class StationCore(Agent):
                 self._notice_thaw()
                 before = self.membership.lead if self.membership.leader else None
                 self.membership.hear(message)
+                self._beat_if_clock_stands(message)
                 if message is self.membership.lead and (before is None or message.term != before.term):
                     self.leader_changed()
                 elif message is self.membership.lead and before and message.seats != before.seats:
@@ -155,7 +159,7 @@ class StationCore(Agent):
             case msg.FetchPiece():
                 self._send_data(message, self._transfer.answer(message))
             case msg.Resend():
-                self._forward(self.store.of_job(message.job), message.sites)
+                self._forward(self.store.of_job(message.job), message.sites, message.holders)
                 self._report_holdings(message.job)
             case msg.AskReport():
                 self.calls.reply(message, Answer(200, body=codec.encode(self._report_on(message.job))))
@@ -169,6 +173,18 @@ class StationCore(Agent):
                 self.products.census.note(message)
             case msg.Reply():
                 self.calls.replied(message)
+
+    def _beat_if_clock_stands(self, heard: msg.Heartbeat) -> None:
+        """Go by the sites' heartbeats while no timer fires, since the clock has been set back a little."""
+        now_s = self.host.now()
+        if self._heard_at_s < now_s:
+            self._heard_at_s, self._first_sent_s = now_s, {}
+        if heard.station not in self.fleet.sites or now_s == self._thawed_s:
+            return
+        stood_s = heard.sent_s - self._first_sent_s.setdefault(heard.station, heard.sent_s)
+        if stood_s > (BEAT_WALL_S + SAMPLE_WALL_S) * self.host.speed and not self.membership.has_wrong_clock:
+            self._first_sent_s = {heard.station: heard.sent_s}
+            self.send_heartbeat()
 
     def heartbeat(self) -> msg.Heartbeat:
         return msg.Heartbeat(
@@ -253,11 +269,20 @@ class StationCore(Agent):
     def _tell_leader(self, message: msg.Message) -> None:
         self._for_leader.add(msg.encode(message), self.membership.lead if self.membership.leader else None)
 
-    def _forward(self, pieces: list[Held], also: tuple[str, ...] = (), *, is_new: bool = False) -> None:
-        """Send pieces to their job's two product sites, and `also` to those."""
+    def _forward(
+        self,
+        pieces: list[Held],
+        also: tuple[str, ...] = (),
+        but: tuple[str, ...] = (),
+        *,
+        is_new: bool = False,
+    ) -> None:
+        """Send pieces to their job's two product sites, and `also` to those, `but` not to these."""
         for output, run in groupby(pieces, lambda held: held.piece.output):
             chosen = dict.fromkeys((*sites_for_pieces(self.membership, output.job)[:2], *also))
-            self._transfer.send(list(run), [site for site in chosen if site != self.host.name], is_new=is_new)
+            self._transfer.send(
+                list(run), [site for site in chosen if site not in (self.host.name, *but)], is_new=is_new
+            )
 
     def send_product(self, request: msg.Fetch) -> None:
         self._send_data(request, self.products.answer(request))
@@ -276,6 +301,8 @@ class StationCore(Agent):
             return
         if self.store.take(piece, data, forward.station) is not None:
             self._piece_stored(piece.output)
+        elif self.store.awaits(piece):
+            self._transfer.offered(msg.Offer(forward.station, piece.output, (piece.index,)))
 
     def has_kept_waiting(self, sent_s: float) -> bool:
         """Return whether a piece that was sent at `sent_s` may have lain unread while this station was frozen or slow.

@@ -168,6 +168,8 @@ class CustodySignal(Extensible, frozen=True):
 
     accepted: tuple[int, ...] = ()
     refused: tuple[int, ...] = ()
+    again: tuple[int, ...] = ()
+    """Those that it was too slow to store, and will take at once if they come again."""
 
 
 Bundle = DataBundle | ControlBundle | CustodySignal

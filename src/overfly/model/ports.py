@@ -506,7 +506,7 @@ class SatelliteHost(WorkerHost, Protocol):
 
 
 STALE_S = 30.0
-"""A piece from another station may take so long to be read, and as long again to be durable. `stale_s` may be more."""
+"""A piece from another station may take so long to be read. `stale_s` may be more."""
 
 
 class StationHost(WorkerHost, Protocol):

@@ -7,7 +7,8 @@
 - That process and the control sites may hold the clock on a *lease*, which any of them renews. If they all fail to, as
   when the whole host is frozen, the clock stands until that process lets it go on.
 - In a cluster of several hosts, that process keeps the clock aligned with the wall clock instead. Mission time then
-  does jump if the wall clock steps forward. If that is set back, mission time stands, and `set_back_s` says so.
+  does jump if the wall clock steps forward. If that is set back, mission time stands. `set_back_s` says so if the
+  step is longer than ground control lets clocks differ by.
 - Timers fire in order of time, and then in the order in which they were set. They never fire early and never busy-wait:
   the event loop's timers count whole milliseconds and may wake early, so a wait is rounded up and checked on waking.
 - The clock also measures how long a process was frozen. A process that was stopped receives SIGCONT, and was frozen for
@@ -28,7 +29,7 @@ from functools import partial
 from pathlib import Path
 from typing import Self
 
-from overfly.model.messages import SKEW_S
+from overfly.ground.network.clocks import TOLERATED_S
 from overfly.model.timeouts import SILENT_WALL_S, TICK_WALL_S
 
 NOTICE_WALL_S = 0.025
@@ -140,7 +141,7 @@ class MissionClock:
         if not after or abs(off_s) > 2 * TICK_WALL_S * after:
             now_s, notice_s = self.now(), NOTICE_WALL_S * self._full_speed
             # Before its start, a cluster's clock waits at 0. Other processes may have read a little more than `now_s`.
-            if now_s > 0 and now_s - reference_s > max(SKEW_S, notice_s):
+            if now_s > 0 and now_s - reference_s > max(TOLERATED_S, notice_s):
                 self._store(_SET_BACK_AT, now_s + notice_s)
             self._set_rate(wall_s + (now_s - reference_s) / self._full_speed, now_s, 0, self._full_speed)
 

@@ -176,7 +176,8 @@ def test_the_clock_follows_a_step_forward_and_stands_through_a_step_back(
 
 
 @pytest.mark.parametrize(
-    ("start_s", "reference_s", "is_set_back"), [(0, -500, False), (100, 99, False), (100, 50, True)]
+    ("start_s", "reference_s", "is_set_back"),
+    [(0, -500, False), (100, 99, False), (100, 97, False), (100, 50, True)],
 )
 def test_the_clock_tells_every_process_that_it_stands_for_a_step_back(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, start_s: float, reference_s: float, is_set_back: bool

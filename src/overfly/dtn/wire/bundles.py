@@ -186,7 +186,7 @@ def overhead_bytes(bundle: Bundle) -> int:
     if isinstance(bundle, ControlBundle):
         return 118 + len(bundle.body) + 35 * len(bundle.route) + 6 * len(bundle.avoid)
     if isinstance(bundle, CustodySignal):
-        return 72 + 6 * (len(bundle.accepted) + len(bundle.refused))
+        return 72 + 6 * (len(bundle.accepted) + len(bundle.refused) + len(bundle.again))
     piece, source_route = bundle.piece, bundle.source_route
     names = len(piece.output.job) + len(piece.output.step) + sum(map(len, piece.lineage))
     return 177 + names + 2 * len(piece.lineage) + 35 * len(source_route.route) + 6 * len(source_route.avoid)

@@ -24,6 +24,7 @@ memory.
 _RECORD_TYPE = 13
 _ACCEPTED: Final = 1
 _REFUSED: Final = -1
+_AGAIN: Final = -2
 
 
 class CustodyRequest(Struct, array_like=True, forbid_unknown_fields=True, gc=False):
@@ -40,11 +41,11 @@ class _Run(Struct, array_like=True, forbid_unknown_fields=True, gc=False):
 
 class SignalRecord(Struct, array_like=True, forbid_unknown_fields=True):
     type: Literal[13]
-    dispositions: dict[Literal[1, -1], list[_Run]]
+    dispositions: dict[Literal[1, -1, -2], list[_Run]]
 
 
 def write_signal(signal: CustodySignal) -> bytes:
-    answers = {_ACCEPTED: signal.accepted, _REFUSED: signal.refused}
+    answers = {_ACCEPTED: signal.accepted, _REFUSED: signal.refused, _AGAIN: signal.again}
     return write((_RECORD_TYPE, {code: _runs(numbers) for code, numbers in answers.items() if numbers}))
 
 
@@ -52,7 +53,7 @@ def read_signal(data: bytes) -> CustodySignal:
     dispositions = read(data, SignalRecord, "custody signal").dispositions
     if sum(run.length for runs in dispositions.values() for run in runs) > MAX_ANSWERS:
         raise WireError(f"custody signal: answers more than {MAX_ANSWERS} data bundles")
-    return CustodySignal(_numbers(dispositions.get(_ACCEPTED, [])), _numbers(dispositions.get(_REFUSED, [])))
+    return CustodySignal(*(_numbers(dispositions.get(code, [])) for code in (_ACCEPTED, _REFUSED, _AGAIN)))
 
 
 def _runs(numbers: tuple[int, ...]) -> list[_Run]:

@@ -89,7 +89,9 @@ class Collection:
         self._advance(plan, is_behind=is_behind)
         is_due = now_s >= self.resend_s
         if is_due and not is_behind:
-            resend = Resend(self._key, self._sites_to_send_to(plan))
+            holders = product.sites if (product := self.delivery()) else ()
+            sites = tuple(site for site in self._sites_to_send_to(plan) if site not in holders)
+            resend = Resend(self._key, sites, holders)
             self._actions += (SendToStation(station, resend) for station in self._holders.stations)
         if is_due or self.resend_s == math.inf:
             self.resend_s = state.notes.book_resend(now_s + state.wall(ROUND_WALL_S), state.repeat_clock.pace)

@@ -297,6 +297,8 @@ class Resend(codec.Message, frozen=True):
 
     Elsewhere they get the pieces besides the job's two product sites.
     """
+    holders: tuple[str, ...] = ()
+    """The sites that have reported all of the product, and have yet to confirm that. They are sent nothing."""
 
 
 class AskReport(Request, frozen=True):

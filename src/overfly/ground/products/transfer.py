@@ -83,10 +83,10 @@ class PieceTransfer:
         pieces = self._offered[station]
         while pieces:
             output, index = next(iter(pieces))
+            del pieces[output, index]
             is_wanted = index not in self._store.pieces(output) and not self._is_stored(output)
             if is_wanted and not await self._fetch(station, output, index):
                 break
-            del pieces[output, index]
         del self._offered[station]
 
     async def _fetch(self, station: str, output: Output, index: int) -> bool:

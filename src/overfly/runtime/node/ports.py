@@ -2,7 +2,6 @@
 
 import asyncio
 import ctypes
-import math
 import os
 import sqlite3
 import sys
@@ -60,19 +59,12 @@ _STORE_S, _STORE_WALL_S = 10.0, 0.25
 """The mission time and the wall time allowed for making a received piece durable. The longer of the two applies."""
 
 
-def _stale_s(clock: Clock) -> float:
-    return max(STALE_S, SILENT_WALL_S * clock.speed)
-
-
 def store_deadline_s(clock: Clock, closes_s: float) -> float:
     """Return the mission time by which a piece that has just arrived must be durable. A later store is an overrun.
 
     The deadline is at most `_STORE_S` after the contact ends at `closes_s`. The allowance in wall time does not extend
-    that, because it depends on the speed that the run will achieve, which is not known yet. A piece from another
-    station has no contact to keep to.
+    that, because it depends on the speed that the run will achieve, which is not known yet.
     """
-    if closes_s == math.inf:
-        return clock.now() + _stale_s(clock)
     return min(clock.now() + max(_STORE_S, _STORE_WALL_S * clock.speed), closes_s + _STORE_S)
 
 
@@ -249,7 +241,7 @@ class StationProcessHost(ProcessHost):
 
     @property
     def stale_s(self) -> float:
-        return _stale_s(self)
+        return max(STALE_S, SILENT_WALL_S * self.speed)
 
     def long_bytes_from(self, station: str) -> int:
         return self.network.long_bytes[station]
@@ -289,7 +281,7 @@ def crash_on_loop_errors(crash: Callable[[BaseException], NoReturn]) -> None:
             return
         # uvloop raises a plain RuntimeError if a connection closes while a TLS read of it is still queued.
         was_closed = "transport" in context and str(error).endswith("the handler is closed")
-        if error is None or isinstance(error, ConnectionError) or was_closed:
+        if error is None or (isinstance(error, ConnectionError) and "duty" not in context) or was_closed:
             loop.default_exception_handler(context)
         else:
             crash(error)

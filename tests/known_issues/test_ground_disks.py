@@ -15,8 +15,8 @@ from tests.simulation.stage import Stage, chain
 from tests.simulation.test_full_disks import Disks, delivered, used_bytes
 
 
-@known_issue_with_control("a piece from orbit that is not durable within 10 s is discarded")
-def test_a_station_whose_syncs_are_slow_keeps_a_piece_from_a_satellite(
+@known_issue_with_control("a piece from orbit whose write is over two wall seconds late is discarded")
+def test_a_station_whose_syncs_take_seconds_keeps_a_piece_from_a_satellite(
     tmp_path: Path, is_triggered: bool
 ) -> None:
     stage = Stage(tmp_path, chain())
@@ -24,13 +24,14 @@ def test_a_station_whose_syncs_are_slow_keeps_a_piece_from_a_satellite(
     machine = stage.world.machines[stage.leader()]
 
     def sync() -> None:
-        stage.world.timeline.now_s += max(11, 0.5 * machine.speed) if is_triggered else 1
+        stage.world.timeline.now_s += 3 * machine.speed if is_triggered else 1
 
     machine.disk.sync, machine.store_deadline_s = sync, partial(store_deadline_s, machine)
     [(piece, data)] = cut(Output("x", "cap", 1), b"1", 1, 10, {}, 9000)
-    held = machine.core.store.take(
-        piece, data, stage.world.fleet.satellites[0].name, closes_s=stage.now_s + 600
-    )
+    for _ in range(2):
+        held = machine.core.store.take(
+            piece, data, stage.world.fleet.satellites[0].name, closes_s=stage.now_s + 600
+        )
     with promised():
         assert held is not None
 

@@ -1,6 +1,8 @@
 """A backup, a restore and `reclaim` bring back no product that they can know to be removed."""
 
+import re
 from contextlib import closing
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import pytest
@@ -8,19 +10,22 @@ from msgspec.structs import replace
 
 from overfly.backup.folder import Backup
 from overfly.backup.lost_folders import Leftovers, find_leftovers
-from overfly.backup.restore import restore_fleet
+from overfly.backup.restore import restore_cluster, restore_fleet
 from overfly.backup.take import take_backup
 from overfly.backup.unclaimed import reclaim_product
 from overfly.ground.products.parts import output_of, products_in
 from overfly.ground.records.archive import record_in
-from overfly.ground.records.schema import HEAD, TOMBSTONE, head_of
+from overfly.ground.records.schema import HEAD, TOMBSTONE, Head, head_of
 from overfly.model import codec
 from overfly.model.backup import Snapshot
-from overfly.model.errors import Gone
+from overfly.model.errors import Gone, InputError
 from overfly.model.expiry import Horizon
 from overfly.model.job import JobRecord
 from overfly.model.listing import Change
 from overfly.model.ports import UNCLAIMED
+from overfly.runtime.cluster import credentials
+from overfly.runtime.cluster.file import Cluster, Host
+from overfly.runtime.cluster.placement import place
 from overfly.runtime.migrations.records import read_copies
 from overfly.runtime.node.disk import SqliteDisk
 from tests.backup.test_backups import Api, product_of
@@ -132,3 +137,17 @@ def test_an_earlier_eras_horizon_expires_its_own_products_and_no_later_one(tmp_p
 def test_a_job_of_which_only_the_tombstone_is_left_keeps_its_key(tmp_path: Path) -> None:
     left = find_leftovers(disks=[site(tmp_path / "lost/site", also=tombstone(delivered("later")))])
     assert fates(take_backup(Api(), tmp_path / "backup"), tmp_path / "data", left, "later") == ["deleted"]
+
+
+def test_a_restored_cluster_s_clock_is_past_all_that_the_old_disks_show_expired(tmp_path: Path) -> None:
+    backup, bundles, data = take_backup(Api(), tmp_path / "backup"), tmp_path / "bundles", tmp_path / "data"
+    hosts = place(small(), [Host(f"h{i}", f"192.0.2.{i + 1}") for i in range(5)])
+    credentials.create(bundles, SMALL, Cluster(1, datetime.now(UTC) - timedelta(hours=1), hosts))
+    site(tmp_path / "lost/oregon", also={HEAD: codec.encode(Head(horizon=Horizon(50_000)))})
+    left, file = find_leftovers(disks=[tmp_path / "lost"]), bundles / "cluster.toml"
+    with pytest.raises(InputError, match="mission time would go back from 50000 s") as refusal:
+        restore_cluster(backup, bundles, data, (), left)
+    assert not data.exists()
+    [advice] = re.findall(r"`(starts = .*)`", str(refusal.value))
+    file.write_text(re.sub(r"starts = .*", advice, file.read_text()))
+    assert restore_cluster(backup, bundles, data, (), left).mission_s >= 50_000

@@ -25,7 +25,7 @@ import sqlite3
 import time
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 from itertools import chain
 from pathlib import Path
 
@@ -122,13 +122,6 @@ def restore_cluster(
         )
     _check_fleet(backup, bundle.fleet, bundles_folder)
     now_s = bundle.cluster.mission_s(time.time())
-    if now_s < backup.manifest.mission_s:
-        starts = backup.manifest.taken - timedelta(seconds=backup.manifest.mission_s / bundle.cluster.speed)
-        raise InputError(
-            f"{bundles_folder / credentials.CLUSTER}: mission time would go back from "
-            f"{backup.manifest.mission_s:.0f} s to {now_s:.0f} s; check this machine's clock. If this cluster was "
-            f"made anew, write `starts = {starts.isoformat(timespec='seconds')}` in that file, and restore again"
-        )
     _refuse_other_fleets(left, {backup.manifest.fleet_id, bundle.id})
     hosts = {
         node: host.name for host in bundle.cluster.hosts for node in host.nodes if node in bundle.fleet.sites
@@ -136,6 +129,13 @@ def restore_cluster(
     with _new_data_folder(data) as draft:
         sites = {site: host_folders(draft / host).node(site) for site, host in hosts.items()}
         since = Since(backup, left, bundle.fleet, draft)
+        if now_s < since.last_s:  # What has expired would then cover jobs that have yet to come.
+            starts = datetime.now(UTC) - timedelta(seconds=since.last_s / bundle.cluster.speed)
+            raise InputError(
+                f"{bundles_folder / credentials.CLUSTER}: mission time would go back from "
+                f"{since.last_s:.0f} s to {now_s:.0f} s; check this machine's clock. If this cluster was "
+                f"made anew, write `starts = {starts.isoformat(timespec='seconds')}` in that file, and restore again"
+            )
         restored = _fill(backup, bundle.fleet, sites, now_s, keep_tokens, since, left)
         renewed = credentials.renew_for_restore(bundles_folder)
         issued = (file.parent for file in bundles_folder.glob(f"{credentials.HOSTS}/*/{credentials.CLUSTER}"))

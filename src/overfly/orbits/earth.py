@@ -82,3 +82,16 @@ def daylight(up: Floats, epoch: datetime, start_s: float, end_s: float, min_deg:
     before = np.flatnonzero(lit[1:] != lit[:-1])
     crossings_s = times_s[before] + 60 * spare[before] / (spare[before] - spare[before + 1])
     return np.concatenate([times_s[:1][lit[:1]], crossings_s, times_s[-1:][lit[-1:]]]).reshape(-1, 2)
+
+
+def first_lit_noon_s(
+    up: Floats, epoch: datetime, start_s: float, end_s: float, min_deg: float
+) -> float | None:
+    """Return a time of `daylight` on the first day that has any. The Sun is highest within 17 minutes of mean noon."""
+    epoch_days = days_since_j2000(epoch)  # J2000 is a noon at Greenwich.
+    days = np.arange(np.floor(epoch_days + start_s / 86400), epoch_days + end_s / 86400 + 2)
+    noons_s = (days - np.arctan2(up[1], up[0]) / (2 * np.pi) - epoch_days) * 86400
+    times_s = np.add.outer(noons_s // 60, np.arange(-18, 19)).ravel() * 60.0
+    times_s = times_s[times_s >= start_s]
+    lit_s = times_s[sun_elevation_deg(up, epoch_days + times_s / 86400) >= min_deg + _SUN_MARGIN_DEG]
+    return float(lit_s[0]) if len(lit_s) else None

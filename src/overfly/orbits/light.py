@@ -8,7 +8,7 @@ import numpy as np
 from overfly.model.job import CAPTURE, Job, Step
 from overfly.model.job_format import MAX_NOT_BEFORE_S
 from overfly.model.ports import Clock, next_turn
-from overfly.orbits.earth import daylight, ground_point
+from overfly.orbits.earth import daylight, first_lit_noon_s, ground_point
 from overfly.orbits.kernel import Floats
 
 LAST_LIGHT_S = 2 * 3600
@@ -33,7 +33,7 @@ def allowed_spans(capture: Step, epoch: datetime, start_s: float, end_s: float) 
 def start_of(job: Job, epoch: datetime, submitted_s: float) -> float:
     """Return the start of a job that is submitted at `submitted_s`, from which its deadline and its latency count.
 
-    A job whose captures never become possible, as in the polar night, starts at once and is refused.
+    A job whose captures do not become possible in 30 days, as in the polar night, starts at once and is refused.
     """
     return _start_from(job, submitted_s, list(_openings_s(job, epoch, submitted_s)))
 
@@ -61,6 +61,12 @@ def _start_from(job: Job, submitted_s: float, openings_s: list[float]) -> float:
 def _opening_s(capture: Step, epoch: datetime, from_s: float) -> float:
     from_s = max(from_s, capture.window_s(epoch)[0])
     spans = allowed_spans(capture, epoch, from_s, from_s + _LOOK_AHEAD_S).tolist()
+    if not spans and capture.min_sun_elevation_deg is not None:
+        up, until_s = ground_point(capture.lat, capture.lon).up, from_s + MAX_NOT_BEFORE_S
+        if (
+            noon_s := first_lit_noon_s(up, epoch, from_s, until_s, capture.min_sun_elevation_deg)
+        ) is not None:
+            spans = allowed_spans(capture, epoch, max(from_s, noon_s - _LOOK_AHEAD_S), noon_s + 60).tolist()
     if len(spans) > 1 and spans[0][0] == from_s and spans[0][1] < from_s + LAST_LIGHT_S:
         del spans[0]
     return float(spans[0][0]) if spans else np.inf

@@ -22,7 +22,7 @@ def test_a_new_first_token_ends_only_the_links_that_the_old_one_made() -> None:
             Response(headers={"ETag": '"f00"'}),
         )
         await site.analyst("ada")
-        (ada,) = await site.tokens.hashes()
+        ada = await site.tokens.hash_of("ada")
         from_the_mark = TokenHash(ada.sha256[:16].ljust(64, "0"), ada.holder)
         assert [await code(maker) for maker in (ada, None, from_the_mark)] == [200, 404, 404]
         for text in ("", "a", "e30", "%C3%A9", "W1tb"):

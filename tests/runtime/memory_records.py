@@ -23,6 +23,12 @@ class MemoryRecords:
         self.reads += 1
         return self._soon([self.entries.get(key) for key in keys])
 
+    def changed(self, prefix: str, since: int) -> Future[list[Entry]]:
+        self.reads += 1
+        return self._soon(
+            [it for it in self.entries.values() if it.key.startswith(prefix) and it.revision > since]
+        )
+
     def commit(
         self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Sequence[str] = ()
     ) -> Future[int | None]:

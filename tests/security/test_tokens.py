@@ -1,18 +1,27 @@
 import asyncio
+import hashlib
+import random
+from contextlib import nullcontext
 from itertools import count
 from unittest.mock import Mock
 
 import pytest
+from msgspec import UNSET
+from msgspec.structs import replace
 
 from overfly.aio.bridge import awaited
+from overfly.ground.records.families import after_loss
 from overfly.ground.records.trail import search
+from overfly.model import codec
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
 from overfly.model.future import spawn
+from overfly.model.ports import Entry
 from overfly.model.principal import FIRST_OPERATOR, Principal, Quota, QuotaChange
 from overfly.model.trail import TrailQuery, entry_key
-from overfly.security import tokens
+from overfly.security import token_table
 from overfly.security.rejections import LINES_A_MINUTE, Rejections
-from overfly.security.tokens import FRESH_WALL_S, KEY, Tokens
+from overfly.security.token_table import KEY
+from overfly.security.tokens import FRESH_WALL_S, Tokens, hashes_in
 from tests.runtime.memory_records import MemoryRecords
 
 ADA, BO = Principal("ada", "analyst"), Principal("bo", "operator")
@@ -25,8 +34,8 @@ def test_a_token_works_at_once_at_every_site_until_it_is_revoked() -> None:
         assert await there.holder(b"guess") is None
         ada, bo = await asyncio.gather(here.add(ADA), there.add(BO))
         assert [await there.holder(t.encode()) for t in (ada, bo, "root")] == [ADA, BO, FIRST_OPERATOR]
-        assert ada.encode() not in records.entries[KEY].value
-        assert bytes.fromhex(ada) not in records.entries[KEY].value
+        stored = b"".join(entry.value for entry in records.entries.values())
+        assert ada.encode() not in stored and bytes.fromhex(ada) not in stored
 
         await here.revoke("ada")
         assert await here.holder(ada.encode()) is None
@@ -93,11 +102,11 @@ def test_many_tokens_are_made_together_or_not_at_all_and_decoded_once(
             with pytest.raises(error):
                 await here.add_all([*holders[:-1], *last])
         made = await here.add_all(holders)
-        monkeypatch.setattr(tokens, "_decode", decode := Mock(wraps=tokens._decode))
+        monkeypatch.setattr(token_table, "_decode", decode := Mock(wraps=token_table._decode))
         found = [await there.holder(token.encode(), 0) for token in made]
         assert [holder.name for holder in found] == [
             holder.name for holder in holders
-        ] and decode.call_count == 1
+        ] and decode.call_count == 1 + len(holders)
         assert {holder.quota.jobs for holder in found if holder.team == "t0"} == {7}
         [entry] = (await awaited(spawn(search(records, TrailQuery(subject="a999"))))).entries
         assert entry.number == 1001
@@ -153,5 +162,60 @@ def test_changes_to_different_tokens_at_once_ask_each_client_once() -> None:
         holders = [Principal(f"analyst-{number}", "analyst") for number in range(8)]
         await asyncio.gather(*(tokens.add(holder, is_waiting=is_waiting) for holder in holders))
         assert await tokens.holders() == holders and next(asked) == len(holders)
+
+    asyncio.run(scenario())
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_each_site_has_the_tokens_that_a_plain_table_would_have(seed: int) -> None:
+    """They begin as one value, as format 5 has them. Sites miss changes, and even accepted losses."""
+    draw, records = random.Random(seed), MemoryRecords()
+    table = {f"old-{n}": Principal(f"n{n}", "analyst", Quota(jobs=3), "ports") for n in range(3)}
+    stored = codec.encode({hashlib.sha256(token.encode()).digest(): it for token, it in table.items()})
+    records.entries[KEY], ever = Entry(KEY, stored, 1), set(table)
+
+    async def change(site: Tokens, name: str) -> None:
+        own = next((token for token, it in table.items() if it.name == name), "")
+        match draw.choice(4 * ["add", "revoke", "quota"] + ["loss"]):
+            case "add":
+                new = Principal(name, "analyst", team=draw.choice(["ports", UNSET]))
+                quota = next((it.quota for it in table.values() if it.owner == new.owner), new.quota)
+                with pytest.raises(Refused) if own else nullcontext():
+                    table[await site.add(new)] = replace(new, quota=quota)
+            case "revoke":
+                with nullcontext() if table.pop(own, None) else pytest.raises(NotFound):
+                    await site.revoke(name)
+            case "quota" if own:
+                owner, asked = table[own].owner, QuotaChange(jobs=draw.randrange(99))
+                await site.change_quota(draw.choice([name, owner]), asked)
+                for token, it in table.items():
+                    table[token] = replace(it, quota=asked.applied_to(it.quota)) if it.owner == owner else it
+            case "loss":
+                left = after_loss({key: it.value for key, it in records.entries.items()}).records
+                records.entries = {key: records.entries[key] for key in left}
+                table.clear()
+
+    async def scenario() -> None:
+        sites = [Tokens(records, "root") for _ in range(5)]
+        for _ in range(150):
+            await change(draw.choice(sites), f"n{draw.randrange(6)}")
+            ever.update(table)
+            site, values = draw.choice(sites), {key: it.value for key, it in records.entries.items()}
+            assert [await site.holder(token.encode(), 0) for token in ever] == list(map(table.get, ever))
+            assert {it.holder for it in hashes_in(values)} == set(await site.holders()) == set(table.values())
+            assert sum(key.startswith(KEY) for key in values) <= 1 + 2 * 6
+
+    asyncio.run(scenario())
+
+
+def test_a_revocation_waits_neither_for_its_operators_flood_nor_for_a_client_that_does_not_answer() -> None:
+    async def scenario() -> None:
+        tokens = Tokens(MemoryRecords(), "root")
+        await tokens.add(BO)
+        silent = asyncio.create_task(tokens.add(ADA, is_waiting=asyncio.Future))
+        flood = (tokens.add(Principal(f"n{number}", "analyst"), BO) for number in range(100))
+        await asyncio.gather(*flood, tokens.revoke("bo"), return_exceptions=True)
+        assert BO not in (holders := await tokens.holders()) and len(holders) <= 3
+        silent.cancel()
 
     asyncio.run(scenario())

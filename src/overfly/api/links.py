@@ -28,6 +28,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.fields import convert
 from overfly.model.link import Link, LinkRequest
 from overfly.model.principal import FIRST_OPERATOR, Principal
+from overfly.security.token_table import MARK_DIGITS
 from overfly.security.tokens import Revoked, Tokens
 
 PREFIX = "/links/"
@@ -37,7 +38,7 @@ class Grant(Extensible, frozen=True):
     key: str
     sha256: str
     by: str
-    """The mark of the token that made it."""
+    """The mark of the token that made it. The first token's is empty."""
     until_unix_s: int
 
 
@@ -50,11 +51,6 @@ def _signature(tokens: Tokens, text: str, maker: TokenHash | None) -> str:
 def path_of(grant: Grant, tokens: Tokens, maker: TokenHash | None = None) -> str:
     text = base64.urlsafe_b64encode(msgspec.json.encode(grant)).decode().rstrip("=")
     return f"{PREFIX}{text}/{_signature(tokens, text, maker)}"
-
-
-def _mark_of(token: TokenHash) -> str:
-    """Return what tells a token from a later one of that name, and gives nothing away. The first token's is empty."""
-    return token.sha256[:16]
 
 
 def _finder_of_maker(grant: Grant, token: TokenHash | None, tokens: Tokens) -> FindHolder:
@@ -79,7 +75,7 @@ def link_routes(service: JobService, tokens: Tokens) -> APIRouter:
         """Make a link that opens the product without a token, until it expires. Its path is valid at every site."""
         with as_http_errors():
             asked, who = convert(await json_body(request), LinkRequest, "link"), holder_of(request)
-            token = next((one for one in await tokens.hashes() if one.holder.name == who.name), None)
+            token = await tokens.hash_of(who.name)
         if token is None and who.name != FIRST_OPERATOR.name:
             raise Revoked
         answer = await awaited(service.product(key_in(key), who))
@@ -88,7 +84,7 @@ def link_routes(service: JobService, tokens: Tokens) -> APIRouter:
         grant = Grant(
             answer.record.key,
             answer.record.delivery.sha256,
-            _mark_of(token) if token else "",
+            token.sha256[:MARK_DIGITS] if token else "",
             int(time.time() + asked.valid_s),
         )
         url = f"{request.base_url}{path_of(grant, tokens, token)[1:]}"
@@ -109,8 +105,7 @@ def with_links(public: ASGIApp, site: ASGIApp, tokens: Tokens) -> ASGIApp:
         except (ValueError, *UNDECODABLE):
             return await _no_link()(scope, receive, send)
         try:
-            hashes = await tokens.hashes() if grant.by else ()
-            token = next((one for one in hashes if _mark_of(one) == grant.by), None)
+            token = await tokens.hash_with(grant.by) if grant.by else None
             signatures = (_signature(tokens, text, signer).encode() for signer in (token, None))
             is_revoked = grant.by and token is None
             if not (is_revoked or any(hmac.compare_digest(signature.encode(), one) for one in signatures)):

@@ -13,7 +13,7 @@ from overfly.model.ports import Entry
 
 ADMISSION_VERSION, OUTAGES_VERSION, ORBITS_VERSION = "version/admission", "version/outages", "version/orbits"
 DENIALS_VERSION, FORECAST_VERSION = "version/denials", "version/forecast"
-"""The keys of the records that each change of that kind writes. The tokens have only one key, which serves."""
+"""The keys of the records that each change of that kind writes. For the tokens, their head serves."""
 
 Precondition = tuple[str, ...] | None
 """The versions on which a change may be made, or None if it may be made on any."""

@@ -1,17 +1,17 @@
 """Bearer tokens (RFC 6750), each with a name and a role.
 
 - The job records hold only a hash of each token. A token is 192 random bits, so a fast hash is enough.
-- All hashes are stored under one key of the records, so one read a second keeps a site up to date, however many clients
-  it has.
+- Every change writes one small entry of the records, so one read a second keeps a site up to date, however many clients
+  it has: see `token_table.py`.
 - A new token works everywhere at once, because a site reads the records again before it rejects a token. A revoked
   one can read for up to `FRESH_WALL_S`, and can start no change. A site that cannot read the records accepts only the
   fleet's first token.
 - A change to the tokens is one compare-and-swap on the table that has its operator's own token. So once a revocation
   has been answered, no request of that operator changes any token, however far it had got. The same commit writes
-  the change's entry in the audit trail.
+  the change's entry in the audit trail. A site's changes take turns, since a commit that loses is replicated too.
 - Between reading that table and the swap, the site makes sure that the client is still waiting. So a try that was given
-  up changes no token that has been changed since: see `ground/network/tickets.py`. After a lost swap it asks again,
-  unless the audit trail shows that only other people's tokens were changed.
+  up changes no token that has been changed since: see `ground/network/tickets.py`. If the table changes, it asks
+  again, unless the audit trail shows that only other people's tokens were changed.
 - A change's precondition is checked against the very table that it is swapped for: see `model/preconditions.py`.
 """
 
@@ -22,7 +22,9 @@ import math
 import re
 import secrets
 import time
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -32,10 +34,10 @@ from overfly.model.backup import TokenHash
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
 from overfly.model.ports import Entry, Records
 from overfly.model.preconditions import Precondition, require, version_of
-from overfly.model.principal import DEFAULT_QUOTA, FIRST_OPERATOR, Principal, QuotaChange
+from overfly.model.principal import DEFAULT_QUOTA, FIRST_OPERATOR, Principal, Quota, QuotaChange
 from overfly.model.trail import Act, FixedAction, TrailEntry, count_in, count_key, entry_key, records_of
+from overfly.security.token_table import KEY, ChangedQuota, Slot, Token, TokenTable
 
-KEY = "tokens"
 FRESH_WALL_S = 1.0
 MAX_TOKENS, MOST_AT_ONCE = 20_000, 1000
 _COUNT = count_key("tokens")
@@ -43,11 +45,16 @@ _MOST_LOOKED_BACK = 64
 """The most entries of the audit trail that are read to spare a client one question."""
 _NAME = re.compile(r"[A-Za-z0-9][\w.@-]{0,63}", re.ASCII)
 
-_Table = dict[bytes, Principal]
-_Details = dict[str, str]
-"""What the audit trail is to say of a change, for each name that it is about."""
 _IsWaiting = Callable[[], Awaitable[bool]]
-_decode = codec.decoder(_Table)
+
+
+class _Change(NamedTuple):
+    removed: Sequence[Slot]
+    added: Sequence[Slot]
+    details: dict[str, str]
+    """What the audit trail is to say of it, for each name that it is about."""
+    is_shared: bool = False
+    """Whether it is about a team's quota, which may have been changed under the name of any member, even a former."""
 
 
 def new_token() -> str:
@@ -56,13 +63,17 @@ def new_token() -> str:
 
 def initial_records(tokens: Iterable[TokenHash]) -> dict[str, bytes]:
     """Return the entries to put in a restored fleet's job records so that it accepts `tokens`."""
-    return {KEY: codec.encode({bytes.fromhex(token.sha256): token.holder for token in tokens})}
+    return TokenTable().records_for(added=(Token(bytes.fromhex(it.sha256), it.holder) for it in tokens))
 
 
 def hashes_in(records: Mapping[str, bytes]) -> tuple[TokenHash, ...]:
     """Return each token that a copy of the job records accepts."""
-    table = _decode(records[KEY]) if KEY in records else {}
-    return tuple(TokenHash(digest.hex(), holder) for digest, holder in table.items())
+    table = TokenTable([Entry(key, value, 0) for key, value in records.items() if key.startswith(KEY)])
+    return tuple(_hash_of(token, table) for token in table.by_name.values())
+
+
+def _hash_of(token: Token, table: TokenTable) -> TokenHash:
+    return TokenHash(token.digest.hex(), table.holder_of(token))
 
 
 def _rights_of(holder: Principal) -> str:
@@ -91,16 +102,20 @@ class Tokens:
     ) -> None:
         self._records, self._wall, self._now = records, wall, now
         self._initial_token = initial_token.encode()
-        self._table: _Table = {}
-        self._entry: Entry | None = None
+        self._table = TokenTable()
+        self._count: Entry | None = None
+        """The count of the audit trail's entries about tokens. It is no later than the table."""
         self._holders: list[Principal] = []
-        self._hashes: tuple[TokenHash, ...] = ()
-        """These two are made from the table when they are first asked for."""
-        self._revision = 0
-        self.version = version_of(None)
-        """The `ETag` of the tokens as they were last read."""
+        """This is made from the table when it is first asked for."""
         self._read_wall_s = self._failed_wall_s = -math.inf
-        self._reading = asyncio.Lock()
+        self._reading, self._turn = asyncio.Lock(), asyncio.Lock()
+        self._own_turns = defaultdict[str, asyncio.Lock](asyncio.Lock)
+        """Each operator has one change at most in the queue for the site's turn."""
+
+    @property
+    def version(self) -> str:
+        """The `ETag` of the tokens as they were last read."""
+        return version_of(self._table.head)
 
     async def holder(self, token: bytes, max_age_wall_s: float = FRESH_WALL_S) -> Principal | None:
         """Return whose token this is, or None if it is not valid. A holder may be `max_age_wall_s` out of date."""
@@ -110,8 +125,8 @@ class Tokens:
 
     async def holder_by_hash(self, digest: bytes, max_age_wall_s: float = FRESH_WALL_S) -> Principal | None:
         """As `holder`, for the SHA-256 of any token but the first."""
-        await self._read(max_age_wall_s if digest in self._table else 0.0)
-        return self._table.get(digest)
+        await self._read(max_age_wall_s if self._table.find(digest) else 0.0)
+        return self._table.find(digest)
 
     def derived_key(self, purpose: str) -> bytes:
         """Return a secret key that is the same at every site and across restarts, and that no analyst can know."""
@@ -119,14 +134,19 @@ class Tokens:
 
     async def holders(self) -> list[Principal]:
         await self._read()
-        self._holders = self._holders or sorted(self._table.values(), key=lambda holder: holder.name)
+        holders = map(self._table.holder_of, self._table.by_name.values())
+        self._holders = self._holders or sorted(holders, key=lambda holder: holder.name)
         return self._holders
 
-    async def hashes(self) -> tuple[TokenHash, ...]:
-        """Return the hash and the holder of every token."""
+    async def hash_of(self, name: str) -> TokenHash | None:
+        """Return the hash of the token that `name` has now."""
         await self._read()
-        self._hashes = self._hashes or tuple(TokenHash(key.hex(), it) for key, it in self._table.items())
-        return self._hashes
+        return _hash_of(token, self._table) if (token := self._table.by_name.get(name)) else None
+
+    async def hash_with(self, mark: str) -> TokenHash | None:
+        """Return the hash of the valid token that has this mark."""
+        await self._read()
+        return _hash_of(token, self._table) if (token := self._table.by_mark.get(mark)) else None
 
     async def add(
         self,
@@ -155,24 +175,25 @@ class Tokens:
                     raise InputError(f"{field}: use 1 to 64 letters, digits or any of . _ @ -, such as 'ada'")
         tokens = [new_token() for _ in holders]
 
-        def added(old: _Table) -> tuple[_Table, _Details]:
-            if len(old) + len(holders) > MAX_TOKENS:
+        def added(table: TokenTable) -> _Change:
+            if len(table.by_name) + len(holders) > MAX_TOKENS:
                 raise Refused(f"a fleet may have {MAX_TOKENS:,} tokens at most; revoke some first")
-            table, details = dict(old), {}
-            names, quotas = {it.name for it in old.values()}, {it.owner: it.quota for it in old.values()}
+            slots, details, quotas = list[Slot](), dict[str, str](), dict[str, Quota | None]()
             for holder, token in zip(holders, tokens, strict=True):
-                if holder.name in names:
+                if holder.name in table.by_name:
                     raise Refused(f"{holder.name!r} has a token already; revoke it first")
                 if holder.name in details:
                     raise InputError(f"name: {holder.name!r} is given twice; give each once")
-                quota = quotas.setdefault(holder.owner, holder.quota)
+                quota = quotas.setdefault(holder.owner, (table.member_of(holder.owner) or holder).quota)
                 if holder.quota not in (quota, DEFAULT_QUOTA):
                     raise Refused(
                         f"quota: the team shares {quota}; leave it out, and change it for {holder.owner}"
                     )
-                new = table[hashlib.sha256(token.encode()).digest()] = replace(holder, quota=quota)
+                slots.append(
+                    Token(hashlib.sha256(token.encode()).digest(), new := replace(holder, quota=quota))
+                )
                 details[holder.name] = _rights_of(new)
-            return table, details
+            return _Change((), slots, details, any(holder.team for holder in holders))
 
         await self._change(added, by, "token_added", is_waiting, precondition)
         return tokens
@@ -191,17 +212,17 @@ class Tokens:
         """
         changed: list[Principal] = []
 
-        def with_quota(table: _Table) -> tuple[_Table, _Details]:
-            for holder in table.values():
-                if name in (holder.name, holder.owner):
-                    if holder.quota is None:
-                        raise Refused(f"{name!r} is an {holder.role}, whose token has no quota")
-                    changed.append(replace(holder, quota=(quota := change.applied_to(holder.quota))))
-                    sharing = {
-                        key: replace(it, quota=quota) for key, it in table.items() if it.owner == holder.owner
-                    }
-                    return table | sharing, {name: f"from {holder.quota} to {quota}"}
-            raise NotFound(f"nobody called {name!r} has a token")
+        def with_quota(table: TokenTable) -> _Change:
+            holder = table.holder_of(table.by_name[name]) if name in table.by_name else table.member_of(name)
+            if holder is None:
+                raise NotFound(f"nobody called {name!r} has a token")
+            if holder.quota is None:
+                raise Refused(f"{name!r} is an {holder.role}, whose token has no quota")
+            changed.append(replace(holder, quota=(quota := change.applied_to(holder.quota))))
+            details = {name: f"from {holder.quota} to {quota}"}
+            return _Change(
+                table.quotas_of(holder), [ChangedQuota(holder.owner, quota)], details, bool(holder.team)
+            )
 
         await self._change(with_quota, by, "quota_changed", is_waiting, precondition)
         return changed[-1]
@@ -219,56 +240,63 @@ class Tokens:
         one.
         """
 
-        def revoked(table: _Table) -> tuple[_Table, _Details]:
-            others = {digest: holder for digest, holder in table.items() if holder.name != name}
-            if len(others) == len(table):
+        def revoked(table: TokenTable) -> _Change:
+            if (token := table.by_name.get(name)) is None:
                 raise NotFound(f"nobody called {name!r} has a token")
-            return others, {name: ""}
+            is_last = len(table.by_owner[token.holder.owner]) == 1
+            return _Change([token, *(table.quotas_of(token.holder) if is_last else ())], (), {name: ""})
 
         await self._change(revoked, by, "token_revoked", is_waiting, precondition)
 
     async def _change(
         self,
-        change: Callable[[_Table], tuple[_Table, _Details]],
+        change: Callable[[TokenTable], _Change],
         by: Principal,
         action: FixedAction,
         is_waiting: _IsWaiting | None,
         precondition: Precondition,
     ) -> None:
-        """Commit `change`, which returns the new table and the details for the audit trail."""
-        noted: int | None = None
-        while True:
-            count = await awaited(self._records.get(_COUNT))
-            latest = count_in(count.value if count else None)
+        """Commit `change`. Its client is asked outside its turn, so that a slow one holds up nobody."""
+
+        async def read() -> int:
             await self._read()
-            if by != FIRST_OPERATOR and by not in self._table.values():
+            token = self._table.by_name.get(by.name)
+            if by != FIRST_OPERATOR and (token is None or token.holder != by):
                 raise Revoked
             require(precondition, self.version)
-            try:
-                table, details = change(self._table)
-            except (
-                NotFound,
-                Refused,
-            ):  # The same table gets a new version, which ends the client's earlier tries.
-                if await self._swap({KEY: self._revision}, {KEY: codec.encode(self._table)}):
-                    raise
-                continue
-            acts = (Act(self._now(), by.signature, action, name, detail) for name, detail in details.items())
-            entries = (act.numbered(number) for number, act in enumerate(acts, latest + 1))
-            expect = {KEY: self._revision, _COUNT: count.revision if count else 0}
-            put = {KEY: codec.encode(table), **records_of(entries)}
-            # A team's quota may have been changed under the name of any member, even one who has left.
-            is_shared = any(it.team and (it.name in details or it.owner in details) for it in table.values())
-            is_settled = (
-                noted is not None
-                and not is_shared
-                and await self._only_others_changed({*details, by.name}, noted, latest)
-            )
-            if is_waiting and not is_settled and not await is_waiting():
+            return count_in(self._count.value if self._count else None)
+
+        while True:
+            noted, asked_at = await read(), self._table.head
+            if is_waiting and not await is_waiting():
                 raise Unavailable("the client has given up")
-            noted = latest
-            if await self._swap(expect, put):
-                return
+            async with self._own_turns[by.name], self._turn:
+                while True:
+                    latest, table = await read(), self._table
+                    expect = {
+                        key: it.revision if it else 0
+                        for key, it in ((KEY, table.head), (_COUNT, self._count))
+                    }
+                    try:
+                        removed, added, details, is_shared = change(table)
+                    except (NotFound, Refused):
+                        # The same table gets a new version, which ends the client's earlier tries.
+                        if await self._swap(expect, table.records_for()):
+                            raise
+                        continue
+                    if (
+                        is_waiting
+                        and table.head != asked_at
+                        and (
+                            is_shared
+                            or not await self._only_others_changed({*details, by.name}, noted, latest)
+                        )
+                    ):
+                        break
+                    acts = (Act(self._now(), by.signature, action, *about) for about in details.items())
+                    entries = (act.numbered(number) for number, act in enumerate(acts, latest + 1))
+                    if await self._swap(expect, table.records_for(removed, added) | records_of(entries)):
+                        return
 
     async def _swap(self, expect: dict[str, int], put: dict[str, bytes]) -> bool:
         if is_done := await awaited(self._records.commit(expect, put)) is not None:
@@ -299,11 +327,17 @@ class Tokens:
                 raise Unavailable("the tokens cannot be read")
             began_wall_s = self._wall()
             try:
-                entry = await awaited(self._records.get(KEY))
+                await self._catch_up()
             except Unavailable:
                 self._failed_wall_s = self._wall()
                 raise
-            if entry != self._entry:
-                self._table, self._revision = (_decode(entry.value), entry.revision) if entry else ({}, 0)
-                self._entry, self.version, self._holders, self._hashes = entry, version_of(entry), [], ()
             self._read_wall_s = began_wall_s
+
+    async def _catch_up(self) -> None:
+        (head, count), known = await awaited(self._records.get_many([KEY, _COUNT])), self._table.head
+        if head != known:
+            entries = await awaited(self._records.changed(KEY, known.revision)) if known else []
+            if not (known and self._table.follow(entries)):
+                self._table = TokenTable(await awaited(self._records.changed(KEY, 0)))
+            self._holders = []
+        self._count = count

@@ -192,3 +192,12 @@ def test_an_order_that_is_sent_again_waits_neither_for_the_worker_nor_for_a_rest
     assert cut(ask, area=BOX, width_km=30) != first
     monkeypatch.delattr(LimitedWorker, "_ask")
     assert cut(ask, area=BOX, width_km=1) == first
+
+
+def test_tries_that_overlap_share_one_cut(ask: Ask) -> None:
+    async def twice(worker: Worker) -> Any:
+        asked = OrderRequest(recipe="mosaic", area=BOX, width_km=2)
+        return await asyncio.gather(worker.cut(asked, "ada"), worker.cut(asked, "ada"))
+
+    first, second = ask(twice)
+    assert first is second

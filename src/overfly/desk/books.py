@@ -12,30 +12,40 @@
 
 Only `desk/books/` is mirrored. Every write is a compare-and-swap on the entry that it was worked out from and on the
 edition, so a desk that is out of date changes nothing. An order's end and its messages are one commit.
+
+A commit is replicated whole even if it loses, and an area's tiles can be thousands of times larger than the request for
+them. So a desk's writers of one entry take turns, and each client is charged for the tiles that are sent for it.
 """
 
 import asyncio
 import hashlib
+import math
 from collections import defaultdict
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import nullcontext
 from typing import Any, TypeVar
 from weakref import WeakValueDictionary
 
 import msgspec
 
 from overfly.aio.bridge import awaited
+from overfly.api.limits import LeakyBucket
 from overfly.ground.records.schema import HEAD, head_of, revision_of
 from overfly.ground.records.trail import entries_after
 from overfly.model import codec
 from overfly.model.backup import DESK
 from overfly.model.codec import Extensible
+from overfly.model.errors import Unavailable
 from overfly.model.identity import Era
 from overfly.model.ports import Records
+from overfly.model.principal import Principal
 from overfly.model.trail import AnyEntry, count_key
 from overfly.orders.order import Order, StandingOrder
 from overfly.orders.parts import Cut
 from overfly.orders.webhook import Destinations, Webhook
 
+AREA_BYTES_PER_S, AREA_BURST_BYTES = 100e3, 4e6
+"""How fast one token may have a desk send tiles to the records. The largest area takes about half a megabyte."""
 _BOOKS = DESK + "books/"
 _EDITION = _BOOKS + "edition"
 
@@ -88,7 +98,8 @@ class Books:
         self._revisions: dict[str, int] = {}
         self._revision = self._reads_begun = self._last_read = 0
         self._reading = asyncio.Lock()
-        self._turns = WeakValueDictionary[tuple[type, str], asyncio.Lock]()
+        self._turns = WeakValueDictionary[object, asyncio.Lock]()
+        self._paces = defaultdict[str, LeakyBucket](lambda: LeakyBucket(AREA_BURST_BYTES / AREA_BYTES_PER_S))
 
     def get(self, kind: type[T], key: str = "") -> T | None:
         return self._values[kind].get(key)
@@ -98,6 +109,17 @@ class Books:
 
     def revision(self, value: Kept) -> int:
         return self._revisions.get(_BOOKS + _name_of(value), 0)
+
+    def turn_at(self, thing: object) -> asyncio.Lock:
+        return self._turns.setdefault(thing, asyncio.Lock())
+
+    def charge(self, who: Principal, put: Mapping[str, bytes]) -> None:
+        """Count what is to be sent to the records for a client, or raise `Unavailable` if it has had its share."""
+        if wait_wall_s := self._paces[who.name].wait_wall_s():
+            raise Unavailable(
+                f"this token has sent many large areas; ask again in {math.ceil(wait_wall_s)} s"
+            )
+        self._paces[who.name].charge(sum(map(len, put.values())) / AREA_BYTES_PER_S)
 
     async def area(self, order: Order | StandingOrder) -> list[Cut]:
         """Return the ground of each part, or nothing if the order has ended."""
@@ -134,13 +156,29 @@ class Books:
         put: Mapping[str, bytes] | None = None,
         delete: Sequence[str] = (),
         act: AnyEntry | None = None,
+        payer: Principal | None = None,
     ) -> bool:
         """Replace each old value, which this mirror gave, by its new one. None stands for no entry.
 
         Return False, and write nothing, if any has changed. The mirror is up to date afterwards in either case.
-        `act` goes into the audit trail in the same commit.
+        `act` goes into the audit trail in the same commit, and `payer` is charged for that commit.
         """
-        expect, put, delete = {_EDITION: self._revisions.get(_EDITION, 0)}, dict(put or {}), list(delete)
+        edition, (old, new) = self._revisions.get(_EDITION, 0), changes[0]
+        first = old or new
+        assert first is not None
+        async with self.turn_at(_name_of(first)), self.turn_at(act.topic) if act else nullcontext():
+            is_current = edition == self._revisions.get(_EDITION, 0)
+            return is_current and await self._swap(changes, dict(put or {}), list(delete), act, payer)
+
+    async def _swap(
+        self,
+        changes: Sequence[tuple[Kept | None, Kept | None]],
+        put: dict[str, bytes],
+        delete: list[str],
+        act: AnyEntry | None,
+        payer: Principal | None,
+    ) -> bool:
+        expect = {_EDITION: self._revisions.get(_EDITION, 0)}
         for old, new in changes:
             either = old or new
             assert either is not None
@@ -161,15 +199,19 @@ class Books:
             count = await awaited(self.records.get(count_key(act.topic)))
             expect[count_key(act.topic)] = revision_of(count)
             put |= entries_after(count, [act])
+        if payer is not None:
+            self.charge(payer, put)
         is_done = await awaited(self.records.commit(expect, put, delete)) is not None
         await self.refresh()
         return is_done
 
-    async def change(self, kind: type[T], key: str, change: Callable[[T], T]) -> None:
+    async def change(
+        self, kind: type[T], key: str, change: Callable[[T], T], act: AnyEntry | None = None
+    ) -> None:
         """Apply `change` to the latest value, if there is one. This desk's writers take turns, so none always loses."""
-        async with self._turns.setdefault((kind, key), asyncio.Lock()):
+        async with self.turn_at((kind, key)):
             while (old := self.get(kind, key)) and (new := change(old)) != old:
-                if await self.swap((old, new)):
+                if await self.swap((old, new), act=act):
                     return
 
     def _news_of(self, order: Order) -> dict[str, bytes]:

@@ -1,8 +1,10 @@
 """Works out areas and schedules in a process with limited time and memory, since a short one can take any amount."""
 
+import asyncio
 import hashlib
 from collections import deque
 from datetime import datetime
+from weakref import WeakValueDictionary
 
 import msgspec
 import shapely
@@ -35,21 +37,20 @@ class _FirstPeriod(Message, frozen=True):
 class Worker(LimitedWorker):
     def __init__(self) -> None:
         super().__init__(_work, LIMITS)
-        self._latest = deque[tuple[tuple[str, bytes], list[Cut]]](maxlen=_KEPT_AREAS)
+        self._latest = deque[tuple[bytes, list[Cut]]](maxlen=_KEPT_AREAS)
+        self._turns = WeakValueDictionary[bytes, asyncio.Lock]()
 
     async def cut(self, asked: OrderRequest, by: str) -> list[Cut]:
         """Return the parts of an order's ground.
 
-        A request that takes long is answered 503, since it may have been given up. So the latest results are kept,
-        or its next try would take as long.
+        Each try of a request asks for them again. So the latest results are kept, and a try waits for the one before.
         """
-        request = msgspec.json.encode({name: getattr(asked, name) for name in OrderRequest.__struct_fields__})
-        if cuts := dict(self._latest).get(identity := (by, hashlib.sha256(request).digest())):
+        async with self._turns.setdefault(identity := identity_of(asked, by), asyncio.Lock()):
+            if not (cuts := dict(self._latest).get(identity)):
+                too_hard = "area: is too intricate to work out; simplify it, or split it into several orders"
+                cuts = msgspec.convert(await self._ask(_Cut(_as_json(asked)), by, too_hard), list[Cut])
+                self._latest.append((identity, cuts))
             return cuts
-        too_hard = "area: is too intricate to work out; simplify it, or split it into several orders"
-        cuts = msgspec.convert(await self._ask(_Cut(request), by, too_hard), list[Cut])
-        self._latest.append((identity, cuts))
-        return cuts
 
     async def first_period(
         self, schedule: str, starts: datetime, time: datetime, by: str, *, may_have_begun: bool = False
@@ -57,6 +58,15 @@ class Worker(LimitedWorker):
         too_hard = "schedule: its next date takes too long to find; simplify it, or give a later `starts`"
         found = await self._ask(_FirstPeriod(schedule, starts, time, may_have_begun), by, too_hard)
         return msgspec.convert(found, Period) if found else None
+
+
+def identity_of(asked: OrderRequest, by: str) -> bytes:
+    """Return a hash that is the same for each try of one client's request."""
+    return hashlib.sha256(by.encode() + _as_json(asked)).digest()
+
+
+def _as_json(asked: OrderRequest) -> bytes:
+    return msgspec.json.encode({name: getattr(asked, name) for name in OrderRequest.__struct_fields__})
 
 
 def _work(cpu_s: str, memory_mb: str) -> None:

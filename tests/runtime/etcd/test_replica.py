@@ -175,3 +175,16 @@ def test_all_who_wait_for_the_next_leader_share_one_look_at_etcd(tmp_path: Path)
         return len(looks)
 
     assert asyncio.run(count_looks()) == 1
+
+
+def test_the_log_gets_entries_in_proportion_to_its_bytes_since_etcd_trims_it_by_their_number() -> None:
+    async def scenario() -> None:
+        log: Any = Log()
+        replica = Replica(log, log, State(Snapshot()))
+        following = asyncio.create_task(replica.follow())
+        for size_bytes, empty_entries in ((10_000, 0), (1_000_000, 30)):
+            assert await replica.commit(encode_commit({}, {"area": bytes(size_bytes)}, ()), 60)
+            assert log.barriers.qsize() == empty_entries
+        following.cancel()
+
+    asyncio.run(scenario())

@@ -59,7 +59,7 @@ def order_routes(desk: Desk) -> APIRouter:
                 raise Refused(
                     f"you may have {MAX_OPEN_ORDERS} orders under way; wait for one to end, or cancel one"
                 )
-            if await books.swap((None, order), put={area_key(order): codec.encode(cuts)}):
+            if await books.swap((None, order), put={area_key(order): codec.encode(cuts)}, payer=who):
                 return as_json(201, order)
         return as_json(200, old)
 
@@ -109,8 +109,9 @@ def order_routes(desk: Desk) -> APIRouter:
     async def cancel(request: Request, key: str) -> Response:
         """Cancel an order. It is `cancelling` until all of its jobs have ended, and delivered parts are kept."""
         order = await requests.find(desk, Order, key, request)
+        act = requests.act_of(desk, request, "order_cancelled", order.key, await desk.ground.now())
         await requests.require_waiting(request)
-        await books.change(Order, order.key, lambda it: progress.cancelling(it, holder_of(request).signature))
+        await books.change(Order, order.key, lambda it: progress.cancelling(it, act.by), act)
         if (order := await requests.find(desk, Order, key, request)).status not in (
             "cancelling",
             "cancelled",

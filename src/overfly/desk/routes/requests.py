@@ -1,6 +1,7 @@
 """What the desk's routes do alike: read a request, check who may see what, and work out an order's ground."""
 
 import hashlib
+from datetime import datetime
 from typing import TypeVar
 
 import msgspec
@@ -13,6 +14,7 @@ from overfly.aio.bridge import awaited
 from overfly.api.access import holder_of
 from overfly.api.replies import key_in
 from overfly.api.waiting import waiting_for
+from overfly.desk.cuts import cut_once
 from overfly.desk.desk import Desk
 from overfly.model.decoding import decode_json
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
@@ -21,6 +23,7 @@ from overfly.model.future import spawn
 from overfly.model.job import ErrorBody
 from overfly.model.job_format import MAX_LOOKS
 from overfly.model.principal import Principal
+from overfly.model.trail import Action, AnyEntry
 from overfly.orders.order import Order, OrderRequest, StandingOrder
 from overfly.orders.parts import Cut
 from overfly.orders.recipes import Terms, at_resolution, job_over
@@ -64,6 +67,12 @@ async def find(desk: Desk, kind: type[AnyOrder], segment: str, request: Request)
     return found
 
 
+def act_of(desk: Desk, request: Request, action: Action, subject: str, now: datetime) -> AnyEntry:
+    return AnyEntry(
+        (now - desk.ground.fleet.epoch).total_seconds(), holder_of(request).signature, action, subject
+    )
+
+
 def identity_of(asked: OrderRequest) -> tuple[str, str]:
     """Return a new order's key, and a hash that is equal for two requests for the same order."""
     if not (asked.key and is_name(asked.key) and len(asked.key) <= MAX_KEY_CHARS and "@" not in asked.key):
@@ -91,7 +100,7 @@ def terms_of(desk: Desk, asked: OrderRequest) -> Terms:
 
 
 async def cuts_of(desk: Desk, asked: OrderRequest, terms: Terms, who: Principal) -> list[Cut]:
-    return await desk.worker.cut(replace(asked, tile_mb=terms.tile_mb), who.name)
+    return await cut_once(desk, replace(asked, tile_mb=terms.tile_mb), who)
 
 
 async def check_terms(desk: Desk, recipe: str, terms: Terms, cuts: list[Cut], who: Principal) -> None:

@@ -69,7 +69,7 @@ def standing_routes(desk: Desk) -> APIRouter:
                 raise Refused(
                     f"you may have {MAX_STANDING_ORDERS} standing orders; cancel one, or put many sites in one"
                 )
-            if await books.swap((None, new), put={area_key(new): codec.encode(cuts)}):
+            if await books.swap((None, new), put={area_key(new): codec.encode(cuts)}, payer=who):
                 return as_json(201, new)
         return as_json(200, old)
 
@@ -89,12 +89,13 @@ def standing_routes(desk: Desk) -> APIRouter:
     @routes.patch("/{key}")
     async def edit(request: Request, key: str) -> Response:
         """Edit, pause or resume a standing order, from its next period on. Give only the fields that change."""
-        changes = await requests.fields_of(request)
+        changes, who = await requests.fields_of(request), holder_of(request)
         while True:
             old, now = await _up_to_date(desk, key, request)
-            new, cuts = await _edited(desk, old, changes, now, holder_of(request))
+            new, cuts = await _edited(desk, old, changes, now, who)
+            put = {area_key(new): codec.encode(cuts)} if cuts and cuts != await books.area(old) else {}
             await requests.require_waiting(request)
-            if await books.swap((old, new), put={area_key(new): codec.encode(cuts)} if cuts else {}):
+            if await books.swap((old, new), put=put, payer=who if put else None):
                 return as_json(200, new)
 
     @routes.delete("/{key}")
@@ -105,8 +106,9 @@ def standing_routes(desk: Desk) -> APIRouter:
             await requests.require_waiting(request)
             new = replace(old, status="cancelled", next=None, ended=old.ended or now)
             periods = (it for it in books.all(Order) if it.standing == old.key and not it.ended)
-            by = holder_of(request).signature
-            if await books.swap((old, new), *((order, progress.cancelling(order, by)) for order in periods)):
+            act = requests.act_of(desk, request, "standing_order_cancelled", old.key, now)
+            changes = (old, new), *((order, progress.cancelling(order, act.by)) for order in periods)
+            if await books.swap(*changes, act=act if old.status != new.status else None):
                 return as_json(200, new)
 
     return routes

@@ -49,7 +49,16 @@ class Family(NamedTuple):
 
 _JOBS = schema.JOB, schema.HISTORY, schema.TOMBSTONE, schema.HEAD, schema.SEGMENT, schema.DIGEST
 _PLANS = schema.LIVE, schema.UNLOGGED, schema.VACATING, schema.LOAN, schema.FLIGHT, schema.CANCELLED
-_UPKEEP = schema.LEARNED, schema.HEARINGS, schema.SEATS, schema.BATCH, schema.TAKEN_IN, "item/", "version/"
+_UPKEEP = (
+    schema.LEARNED,
+    schema.HEARINGS,
+    schema.SEATS,
+    schema.BATCH,
+    schema.TAKEN_IN,
+    "item/",
+    "cut/",
+    "version/",
+)
 
 FAMILIES = (
     Family(_JOBS, "jobs", Fate.REBUILT, Fate.KEPT),

@@ -28,6 +28,10 @@ _Proposal = Callable[[], Coroutine[Any, Any, _Answer]]
 BARRIERS_PER_COMMIT = 500
 """One barrier in so many of those in the log is an empty commit, since the log can be cut short only at a commit."""
 
+BYTES_PER_ENTRY = 32 * 1024
+"""etcd keeps the latest 5,000 to 6,000 entries of its log in memory, however large they are. So a commit is followed by
+an empty entry for each so many of its bytes, which bounds that memory at 200 MB."""
+
 
 class Replica:
     def __init__(self, client: Client, roll_call: RollCall, state: State) -> None:
@@ -40,6 +44,7 @@ class Replica:
         self._next_barrier: asyncio.Task[Unavailable | None] | None = None
         """The barrier that has yet to be proposed. A read that joined a proposed one could miss a later write."""
         self._barriers: set[asyncio.Task[Unavailable | None]] = set()
+        self._fillers: set[asyncio.Task[None]] = set()
         self._numbers = itertools.count(1)
         self._proposed_s = 0.0
 
@@ -112,6 +117,9 @@ class Replica:
                 names.append(checksum_of(encoded))
                 self._outcomes[names[-1]] = outcome
                 await self._client.append(encoded, timeout_s)
+                for _ in range(len(encoded) // BYTES_PER_ENTRY):
+                    self._fillers.add(filler := asyncio.create_task(self._add_empty_entry()))
+                    filler.add_done_callback(self._fillers.discard)
             return await asyncio.shield(outcome)
 
         try:
@@ -123,6 +131,10 @@ class Replica:
         if revision is None and len(names) > 1:
             raise Unavailable("a commit was rejected, but its twin may yet hold")
         return revision
+
+    async def _add_empty_entry(self) -> None:
+        with suppress(Unavailable):
+            await self._client.agreed_revision(STUCK_WALL_S)
 
     async def _propose(self, first: _Proposal[_Answer], again: _Proposal[_Answer]) -> _Answer:
         """Return the answer to `first`, or to `again` if etcd gets another leader before that."""

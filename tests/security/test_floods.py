@@ -3,8 +3,10 @@
 import asyncio
 from collections.abc import Mapping, Sequence
 
+import httpx
 import pytest
 
+from overfly.desk import books
 from overfly.model.backup import TokenHash
 from overfly.model.future import Future
 from overfly.model.ports import Entry
@@ -14,7 +16,6 @@ from overfly.security.tokens import Tokens, initial_records
 from tests.desk.test_clerk import place_standing, played
 from tests.desk.test_edits import WATCH, ask
 from tests.desk.world import World
-from tests.known_issues.marks import known_issue, promised
 from tests.runtime.memory_records import MemoryRecords
 
 BURST = 24
@@ -36,7 +37,6 @@ class WeighedRecords(MemoryRecords):
         return super().commit(expect, put, delete)
 
 
-@known_issue("each edit that loses a race sends the whole area again, so n edits cost about n²/2 commits")
 @played
 async def test_edits_of_an_area_cost_little_more_side_by_side_than_in_turn(
     monkeypatch: pytest.MonkeyPatch,
@@ -53,11 +53,9 @@ async def test_edits_of_an_area_cost_little_more_side_by_side_than_in_turn(
     in_turn_bytes = sum(sent)
     sent.clear()
     await asyncio.gather(*(ask(world, "PATCH", WATCH, area=area) for area in areas))
-    with promised():
-        assert sum(sent) < 3 * in_turn_bytes
+    assert sum(sent) < 3 * in_turn_bytes
 
 
-@known_issue("a site's changes of tokens do not take turns, and each loser sends the whole table again")
 @played
 async def test_revocations_cost_little_more_side_by_side_than_in_turn() -> None:
     records = WeighedRecords(500)
@@ -66,15 +64,34 @@ async def test_revocations_cost_little_more_side_by_side_than_in_turn() -> None:
         await tokens.revoke(f"user-{number}")
     in_turn_bytes, records.sent_bytes = records.sent_bytes, 0
     await asyncio.gather(*(tokens.revoke(f"user-{BURST + number}") for number in range(BURST)))
-    with promised():
-        assert records.sent_bytes < 3 * in_turn_bytes
+    assert records.sent_bytes < 3 * in_turn_bytes
 
 
-@known_issue("all tokens are one value, which each change writes anew")
 @played
 async def test_a_new_token_costs_little_more_among_many_than_among_few() -> None:
     few, many = WeighedRecords(100), WeighedRecords(19_000)
     for records in (few, many):
         await Tokens(records, "root").add(Principal("ada", "analyst"))
-    with promised():
-        assert many.sent_bytes < 20 * few.sent_bytes
+    assert many.sent_bytes < 20 * few.sent_bytes
+
+
+@played
+async def test_a_flood_of_large_areas_uses_up_only_its_senders_share(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(books, "AREA_BURST_BYTES", 1000)
+    monkeypatch.setattr(books, "AREA_BYTES_PER_S", 0.001)
+    world, order = World(), {"key": "port", "recipe": "mosaic", "area": [4, 0, 5, 1]}
+    world.stop(*"abc")
+    await place_standing(world, "FREQ=YEARLY")
+    for _ in range(3):  # An area that stays as it is costs nothing.
+        await ask(world, "PATCH", WATCH, area=[0, 0, 1, 1])
+    for method, path, body in (
+        ("PATCH", WATCH, {"area": order["area"]}),
+        ("POST", "/v1/orders", order),
+        ("POST", "/v1/standing-orders", order | {"schedule": "FREQ=YEARLY"}),
+    ):
+        with pytest.raises(httpx.HTTPStatusError, match="503"):
+            await ask(world, method, path, **body)
+    await ask(world, "PATCH", WATCH, paused=True)
+    await ask(world, "DELETE", WATCH)
+    world.holders.reverse()
+    await ask(world, "POST", "/v1/orders", **order)

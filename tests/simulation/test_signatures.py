@@ -128,3 +128,25 @@ def test_a_satellite_obeys_no_ground_control_of_another_protocol(monkeypatch: py
     assert codec.OTHER_PROTOCOL in host.reject.call_args.args[-1]
     as_protocol_1_verifies = [hmac.digest(key, one[16:], "sha256")[:16] == one[:16] for one in (old, new)]
     assert as_protocol_1_verifies == [True, False]
+
+
+@pytest.mark.parametrize("is_triggered", [True, False])
+def test_a_satellite_takes_no_control_bundle_twice(is_triggered: bool) -> None:
+    ground = Signer(Mock(signing_key=GROUND_KEY, now=float, witness=Mock(sealed=b"")), on_ground=True)
+    bundle = ground.sign("a", order := EndJobs(()))
+    host = Mock(signing_key=satellite_key(GROUND_KEY, "a"), now=float)
+    satellite = Signer(host, on_ground=False)
+    assert satellite.open_telecommand(bundle) == order
+    host.now = lambda: 3600
+    if is_triggered:
+        satellite = Signer(host, on_ground=False)  # It has restarted.
+    assert satellite.open_telecommand(bundle) is None
+
+
+def test_a_new_leader_takes_only_the_telemetry_that_no_earlier_one_can_have_had() -> None:
+    clock = Mock(return_value=10.0)
+    host = Mock(signing_key=satellite_key(GROUND_KEY, "a"), now=clock, witness=Mock(sealed=b""))
+    satellite, telemetry = Signer(host, on_ground=False), Telemetry("a", 0, 0, (), ())
+    before, clock.return_value = satellite.sign("a", telemetry), 20.0
+    leader = Signer(Mock(signing_key=GROUND_KEY, now=clock), on_ground=True)
+    assert [leader.open_telemetry(it) for it in (before, satellite.sign("a", telemetry))] == [None, telemetry]

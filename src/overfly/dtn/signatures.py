@@ -3,7 +3,8 @@
 A signature is an HMAC-SHA256 (RFC 2104) of the body, the satellite's name, the direction and the time. It covers
 the protocol too, so no release obeys one that it cannot follow. Each satellite has its own key, which the control
 sites derive from theirs. A receiver remembers each signature until it expires, and so accepts a control bundle only
-once. It forgets them when it restarts; `journal/security.md` says why that is harmless.
+once. A satellite that has restarted, or a new leader, cannot know which were accepted before: a disk may be old. So it
+accepts none that was sent before it began. To the sender that is a lost message.
 
 A sender that is not sure that a bundle has crossed sends it again, so genuine bundles do arrive twice. A replay
 looks the same, and has no more effect. Neither is logged as a rejection: both are counted in an event of their own.
@@ -78,7 +79,7 @@ class _Rejected(Exception):
 class Signer:
     def __init__(self, host: Host, *, on_ground: bool) -> None:
         self._host, self._on_ground = host, on_ground
-        self._serial = count()
+        self._serial, self._began_s = count(), host.now()
         self._seen: set[bytes] = set()
         self._expiries: list[tuple[float, bytes]] = []
         self._duplicates = 0
@@ -136,7 +137,8 @@ class Signer:
             raise _Rejected(f"{sender}: {codec.OTHER_PROTOCOL}")
         if not abs(now_s - signed.sent_s) <= LIFETIME_S:
             raise _Rejected("it is too old")
-        if tag in self._seen:
+        self._began_s = min(self._began_s, now_s)  # A clock that was ahead may have been put right.
+        if tag in self._seen or signed.sent_s < self._began_s:
             self._count_duplicate()
             return None
         self._seen.add(tag)

@@ -3,11 +3,13 @@
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from overfly.api.backups import _snapshot
 from overfly.ground.records.trail import entries_after
 from overfly.ground.sequencer.forecasts import _FORECAST
-from overfly.model.cloud_forecast import ForecastStatus
+from overfly.model import codec
+from overfly.model.cloud_forecast import ForecastStatus, GivenForecast
 from overfly.model.future import spawn
 from overfly.model.trail import AnyEntry, TrailQuery, count_key
 from overfly.weather.grib import read_forecast_file
@@ -78,3 +80,13 @@ def test_a_setting_that_another_site_changes_just_then_deposes_no_leader(
     assert len(answer(given, service(given).trail(TrailQuery())).entries) == 3
     given.keeps_every_promise()
     assert len(given.all("elected")) == 1
+
+
+def test_a_stored_forecast_that_cannot_be_used_counts_as_none(given: Stage) -> None:
+    stored = codec.decode(given.world.cluster.get(_FORECAST).value, GivenForecast)
+    flat = replace(stored.forecast, grid=replace(stored.forecast.grid, lat_step=-5e-324))
+    given.world.cluster.commit({}, {_FORECAST: codec.encode(replace(stored, forecast=flat))}, ())
+    given.strike("reboot", given.leader(), for_s=300)
+    given.run(2000)
+    assert answer(given, service(given).forecast()) == ForecastStatus()
+    assert given.keeps_every_promise().figures["delivered"] == 1

@@ -16,6 +16,8 @@ MOST_VALUES = 1_300_000
 STEP_PERCENT = 10
 MOST_TIMES = 200
 NO_VALUE = 255
+_FINEST_DEG, _LEAST_GAP_S = 1e-6, 1e-3
+"""Readers divide by a cell's size, and by the gap between two times."""
 
 
 class Grid(Extensible, frozen=True):
@@ -43,11 +45,16 @@ class CloudForecast(Extensible, frozen=True):
     def values(self) -> bytes:
         """Return those bytes. Raise `InputError` unless they and the times fit the grid."""
         grid, times_s = self.grid, (-1e10, *self.times_s, 1e10)
-        is_grid = -180 <= grid.lat_step < 0 < grid.lon_step <= 360 and min(grid.rows, grid.columns) > 0
+        has_cells = _FINEST_DEG <= -grid.lat_step <= 180 and _FINEST_DEG <= grid.lon_step <= 360
+        is_grid = has_cells and min(grid.rows, grid.columns) > 0
         if not (is_grid and math.hypot(grid.north, grid.west) < 720):
             raise InputError("grid: is no grid of latitudes and longitudes; send the GRIB file itself")
-        if not (2 <= len(self.times_s) <= MOST_TIMES and all(a < b for a, b in pairwise(times_s))):
-            raise InputError(f"times_s: give 2 to {MOST_TIMES} mission times, in order")
+        if not (
+            2 <= len(self.times_s) <= MOST_TIMES and all(b - a >= _LEAST_GAP_S for a, b in pairwise(times_s))
+        ):
+            raise InputError(
+                f"times_s: give 2 to {MOST_TIMES} mission times, in order and at least 1 ms apart"
+            )
         try:
             values = (stream := zlib.decompressobj()).decompress(self.percent, MOST_VALUES + 1)
         except zlib.error as error:

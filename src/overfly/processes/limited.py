@@ -281,7 +281,7 @@ class _Monitor:
                 if os.getpgid(process.pid) != worker:
                     raise Misbehaved("moved a process out of its process group")
                 cpu_s += sum(process.cpu_times()[:4])
-                is_asleep &= all(psutil.Process(t.id).status() not in _ACTIVE for t in process.threads())
+                is_asleep &= all(_is_asleep(thread.id) for thread in process.threads())
                 if process.pid == worker:
                     used_bytes += process.memory_info().rss - self._inherited_bytes
                 elif process.name() != "overfly plug-in":  # Before exec, a child shares the worker's memory.
@@ -294,6 +294,13 @@ class _Monitor:
     def _check_memory(self, used_bytes: int) -> None:
         if used_bytes > 1e6 * self._limits.memory_limit_mb:
             raise Misbehaved(f"used more than {self._limits.memory_limit_mb:g} MB (its `memory_limit_mb`)")
+
+
+def _is_asleep(thread: int) -> bool:
+    try:
+        return psutil.Process(thread).status() not in _ACTIVE
+    except psutil.NoSuchProcess:  # It has only just ended, so it was running.
+        return False
 
 
 def _end_descendants() -> None:

@@ -3,6 +3,8 @@
 A new leader has them chosen again too, since the last may not have finished.
 """
 
+from contextlib import suppress
+
 from overfly.ground.network.messages import SetForecast
 from overfly.ground.records.schema import VERSION
 from overfly.ground.records.writer import FencedWriter
@@ -10,6 +12,7 @@ from overfly.ground.sequencer.exchanges import Exchanges
 from overfly.ground.term import Term
 from overfly.model import codec
 from overfly.model.cloud_forecast import GivenForecast
+from overfly.model.errors import InputError
 from overfly.model.job import Answer
 from overfly.model.ports import Records, SiteHost
 from overfly.model.trail import AnyEntry
@@ -19,7 +22,12 @@ _FORECAST = f"{VERSION}forecast"
 
 
 async def read_forecast(records: Records) -> GivenForecast | None:
-    return codec.decode(entry.value, GivenForecast) if (entry := await records.get(_FORECAST)) else None
+    """Return the forecast that holds. A stored one that cannot be used counts as none."""
+    if entry := await records.get(_FORECAST):
+        with suppress(InputError):
+            (given := codec.decode(entry.value, GivenForecast)).forecast.values()
+            return given
+    return None
 
 
 class Forecasts:

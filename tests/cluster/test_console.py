@@ -52,6 +52,17 @@ def command(data: Path, *words: str) -> subprocess.CompletedProcess[str]:
     return subprocess.run(line, capture_output=True, text=True, check=False)
 
 
+def test_over_plain_http_the_tab_sends_its_token_once_and_keeps_it_nowhere(fleet: Up, page: Page) -> None:
+    sent: list[str] = []
+    page.on("request", lambda request: sent.append(request.headers.get("authorization", "")))
+    sign_in(page, fleet.token)
+    for _ in range(2):
+        expect(page.locator("#age")).to_contain_text("live")
+        assert fleet.token not in page.evaluate("JSON.stringify([sessionStorage, localStorage])")
+        page.reload()
+    assert sum(fleet.token in header for header in sent) == 1
+
+
 def test_an_operator_follows_a_job_and_a_failure(fleet: Up, data: Path, page: Page) -> None:
     sign_in(page, "guess")
     expect(page.get_by_role("alert")).to_contain_text("no such token")

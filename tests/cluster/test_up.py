@@ -168,7 +168,7 @@ def test_its_token_goes_to_no_stranger_once_it_is_killed_and_can_be_replaced(tmp
         assert select.select(strangers, [], [], 0)[0] == []
     with up(fleet, data) as third:
         assert third.token == second.token
-    assert json.loads((data / "state.json").read_text())["founding_token"] == first.token
+    assert first.token not in (data / "state.json").read_text()
 
 
 @pytest.mark.parametrize("data", ["data", "."], ids=["elsewhere", "in place"])

@@ -46,7 +46,7 @@ def guard(app: ASGIApp, public: ASGIApp, tokens: Tokens, reject: Rejections) -> 
         on_token(scope["holder"].name)
         if scope["holder"].is_read_only and scope["method"] != "GET":
             return await as_json(403, {"reason": "an observer's token may only read"})(scope, receive, send)
-        send_on = while_held(partial(tokens.holder, _token_in(scope)), send)
+        send_on = while_held(partial(tokens.holder, token_in(scope)), send)
 
         async def begin_if_valid(message: Message) -> None:
             """The answer to a read may have been long in the making, as when a product comes from another site."""
@@ -78,7 +78,7 @@ def guard_again(site: ASGIApp, tokens: Tokens, reject: Rejections) -> ASGIApp:
 
     async def guarded(scope: Scope, receive: Receive, send: Send) -> None:
         async def is_waiting() -> bool:
-            return await scope[IS_WAITING]() and await is_held(partial(tokens.holder, _token_in(scope), 0.0))
+            return await scope[IS_WAITING]() and await is_held(partial(tokens.holder, token_in(scope), 0.0))
 
         max_age_wall_s = FRESH_WALL_S if scope["method"] == "GET" else 0.0
         answer = await _authenticate(scope, tokens, reject, max_age_wall_s) or site
@@ -98,7 +98,7 @@ async def _authenticate(
 ) -> Response | None:
     """Note the holder of the request's token in `scope`. If there is none, return the response that says so."""
     try:
-        scope["holder"] = await tokens.holder(_token_in(scope), max_age_wall_s)
+        scope["holder"] = await tokens.holder(token_in(scope), max_age_wall_s)
     except Unavailable:
         return as_json(503, {"reason": _UNSURE})
     if scope["holder"] is None:
@@ -107,7 +107,7 @@ async def _authenticate(
     return None
 
 
-def _token_in(scope: Scope) -> bytes:
+def token_in(scope: Scope) -> bytes:
     header: bytes = dict(scope["headers"]).get(b"authorization", b"")
     scheme, _, token = header.partition(b" ")
     return token.strip() if scheme.lower() == b"bearer" else b""

@@ -5,6 +5,7 @@ import random
 import ssl
 import time
 from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
+from functools import partial
 from os import PathLike
 from pathlib import Path
 from typing import NamedTuple, NoReturn, Self, TypeVar
@@ -29,6 +30,7 @@ from overfly.model.errors import (
     Refused,
 )
 from overfly.model.job import ErrorBody
+from overfly.model.sessions import RUN, SESSION, session_of, ticket_in
 
 T = TypeVar("T")
 AnyPath = str | PathLike[str]
@@ -90,6 +92,7 @@ class Connection:
         self._urls = [url.rstrip("/") for url in urls]
         self._vouching: tuple[Path, ...] = ()
         """The files of which one must be locked, and name a URL, before the token is sent there: see `Endpoints`."""
+        self._token, self._ticket = token, ""
         self._retry_for_s, self._timeout_s = retry_for_s, timeout_s
         try:
             trust = ssl.create_default_context(cafile=ca) if ca else True
@@ -173,6 +176,21 @@ class Connection:
                 f"{self._vouching[-1]} shows no running fleet at this URL, so nothing was sent"
             )
 
+    def _send(self, request: httpx.Request, confirms: Confirming | None, *, stream: bool) -> httpx.Response:
+        """Send a request. Unless a file vouches for the URLs, use a session as soon as the fleet gives one."""
+        send = partial(self._http.send, request, stream=stream, auth=confirms or httpx.USE_CLIENT_DEFAULT)
+        if asks := not (self._vouching or self._ticket):
+            request.headers[SESSION] = "ask"
+        response = send()
+        if asks and (session := response.headers.get(SESSION)):
+            self._ticket, self._http.headers["Authorization"] = ticket_in(session), f"Bearer {session}"
+        elif run := response.headers.get(RUN):
+            response.close()
+            session = session_of(self._ticket, self._token, run)
+            request.headers["Authorization"] = self._http.headers["Authorization"] = f"Bearer {session}"
+            return send()
+        return response
+
     def _move_on(self) -> None:
         self._urls.append(self._urls.pop(0))
 
@@ -218,9 +236,7 @@ class Connection:
                     request = self._http.build_request(
                         method, self._urls[0] + path, content=body, headers=headers, timeout=timeout
                     )
-                    response = self._http.send(
-                        request, stream=stream, auth=confirms or httpx.USE_CLIENT_DEFAULT
-                    )
+                    response = self._send(request, confirms, stream=stream)
                     if not response.is_success:
                         response.read()
                 except (httpx.InvalidURL, UnicodeError) as error:

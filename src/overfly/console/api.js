@@ -13,7 +13,16 @@ export const jobPath = (key) => `jobs/${/^\.\.?$/.test(key) ? "%7F" : ""}${encod
 
 /** The call is given up after `limitWallS`, or else by `signal`. */
 export async function call(path, limitWallS = 10, signal = AbortSignal.timeout(1000 * limitWallS)) {
-  const headers = { Authorization: `Bearer ${sessionStorage.token}` };
+  return ask(path, { Authorization: `Bearer ${sessionStorage.token}` }, signal);
+}
+
+/** Over plain HTTP a stranger may take the port, and even serve this page. So the tab then keeps only a session. */
+export async function enter(token) {
+  const response = await ask("fleet", { Authorization: `Bearer ${token}`, "Overfly-Session": "ask" }, AbortSignal.timeout(10_000));
+  sessionStorage.token = response.headers.get("Overfly-Session") ?? token;
+}
+
+async function ask(path, headers, signal) {
   const response = await fetch(`../v1/${path}`, { headers, signal });
   if (response.ok) return response;
   const { reason } = await response.json().catch(() => ({ reason: response.statusText }));

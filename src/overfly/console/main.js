@@ -1,6 +1,6 @@
 // Signs in, and then keeps the page in step with the site that served it.
 
-import { get, repeat } from "./api.js";
+import { enter, get, repeat } from "./api.js";
 import { $, called, figure, html, show, titles } from "./dom.js";
 import { Globe } from "./globe.js";
 import { drawIncidents } from "./incidents.js";
@@ -30,15 +30,18 @@ let overview = null;
 let overviewMs = 0;
 
 async function signIn() {
-  for (;;) {
+  for (let token; ; ) {
     try {
+      if (token) await enter(token);
       if (sessionStorage.token) return await get("fleet");
     } catch (error) {
-      $("#refusal").textContent = error.status === 401 ? "This fleet has no such token." : error.message;
+      const unknown = token ? "This fleet has no such token." : "The fleet has restarted, or the token has been revoked. Sign in again.";
+      $("#refusal").textContent = error.status === 401 ? unknown : error.message;
     }
     $("#sign-in").hidden = false;
     await new Promise((entered) => ($("#sign-in").onsubmit = (event) => entered(event.preventDefault())));
-    sessionStorage.token = $("#sign-in input").value.trim();
+    token = $("#sign-in input").value.trim();
+    $("#sign-in").reset();
   }
 }
 

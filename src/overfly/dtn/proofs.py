@@ -7,7 +7,7 @@
 Each signature is Ed25519 (RFC 8032), over the root of a hash tree. So a piece needs only the few hashes on its path to
 the root, and a node verifies each signature once, however many pieces it covers.
 
-Ground control's key follows from the fleet's lasting secret. So a piece stays valid when the nodes' keys are renewed.
+Ground control's key follows from the fleet's first token. So a piece stays valid when the nodes' keys are renewed.
 """
 
 import hashlib
@@ -21,7 +21,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from msgspec.structs import replace
 
-from overfly.model.bundles import HASH_BYTES, Piece, Proof
+from overfly.model.bundles import HASH_BYTES, SEAL_BYTES, Piece, Proof
 from overfly.model.codec import encode_sorted
 from overfly.model.messages import Command
 from overfly.model.plan import Output
@@ -48,7 +48,7 @@ class Warrantor:
     def __init__(self, sealing_key: bytes, signing_key: bytes | None) -> None:
         """The nodes' keys follow from the control sites' `signing_key`, and so are renewed with it."""
         self._key = Ed25519PrivateKey.from_private_bytes(hmac.digest(sealing_key, b"warrants", "sha256"))
-        self._signing_key = signing_key or b""
+        self._sealing_key, self._signing_key = sealing_key, signing_key or b""
         self.warrant = lru_cache(maxsize=1024)(self._warrant)
 
     def keys_for(self, node: str) -> MakerKeys:
@@ -56,7 +56,8 @@ class Warrantor:
         return MakerKeys(seed, self._key.public_key().public_bytes_raw())
 
     def warranted(self, node: str, command: Command) -> Command:
-        """Return a command for `node` with the warrant for its tasks."""
+        """Return a command for `node` with the warrant for its tasks. Its seal is made anew, as the key may be new."""
+        command = replace(command, seal=seal_of(self._sealing_key, command.job))
         return replace(command, warrant=self.warrant(node, command.outputs)) if command.tasks else command
 
     def _warrant(self, node: str, outputs: tuple[Output, ...]) -> bytes:
@@ -101,6 +102,21 @@ class Maker:
         return dict(zip(self._outputs, paths, strict=True))
 
 
+def seal_of(sealing_key: bytes, job: str) -> bytes:
+    """Return what shows that ground control has admitted a job with this key: see `records/strays.py`."""
+    return hmac.digest(sealing_key, job.encode(), "sha256")[:SEAL_BYTES]
+
+
+def endorsement(*signed: bytes | str) -> bytes:
+    """Return the hash under which `MakerKeys.endorsed` has a signature together with what it signs."""
+    return _hash(encode_sorted(signed))
+
+
+def warrant_in(piece: Piece, proof: Proof) -> tuple[bytes, bytes]:
+    """Return a piece's warrant, and what that must have signed."""
+    return proof.warrant, proof.maker_key + _root(_output_leaf(piece.output), proof.warrant_path)
+
+
 def matches_digest(piece: Piece, data: bytes) -> bool:
     """Return whether `data` are the bytes that the label's proof is about. That does not show the proof to be true."""
     return piece.proof is not None and piece.proof.digest == _hash(data)
@@ -110,11 +126,10 @@ def is_genuine(piece: Piece, keys: MakerKeys) -> bool:
     """Return whether a label, with its digest, was signed by a node that had a warrant for that output."""
     if (proof := piece.proof) is None:
         return False
-    warranted = proof.maker_key + _root(_output_leaf(piece.output), proof.warrant_path)
+    warrant = warrant_in(piece, proof)
     made = _label_hash(piece) + _root(_piece_leaf(piece, proof.digest), proof.path)
-    return _verifies(keys.ground_key, proof.warrant, warranted) and _verifies(
-        proof.maker_key, proof.signature, made
-    )
+    is_warranted = _verifies(keys.ground_key, *warrant) or endorsement(*warrant) in keys.endorsed
+    return is_warranted and _verifies(proof.maker_key, proof.signature, made)
 
 
 @lru_cache(maxsize=256)

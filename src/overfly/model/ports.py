@@ -179,6 +179,8 @@ class MakerKeys(Struct, frozen=True):
     """Its own private key."""
     ground_key: bytes
     """The public key of ground control's warrants."""
+    endorsed: frozenset[bytes] = frozenset()
+    """The hashes of what still holds though the token that signed it has been replaced: see `launch/endorsing.py`."""
 
 
 class NamedClock(NodeClock, Protocol):
@@ -620,4 +622,4 @@ class SiteHost(StationHost, Protocol):
 
     @property
     def sealing_key(self) -> bytes:
-        """The key of seals and warrants. Only control sites have it, and unlike `signing_key` it is never renewed."""
+        """The key of seals and warrants. Only control sites have it, and it changes only with the first token."""

@@ -154,8 +154,10 @@ class Deployment(Struct, frozen=True):
     """Whether the fleet has several hosts. They may share an address, so the layout does not tell."""
     owner: Owner | None = None
     """The cluster whose folders the control sites have. A fleet of `overfly up` has none."""
-    founding_token: str | None = None
-    """The token that the fleet began with, if `token` has replaced it. It then opens nothing, and is only `secret`."""
+    session_key: bytes = b""
+    """The key of the tickets of sessions, which outlasts each run of `overfly up` and each first token."""
+    endorsed: frozenset[bytes] = frozenset()
+    """As in `MakerKeys`."""
     fleet_id: str = ""
     """What the control sites' folders and the backups name, so that a restore can tell another fleet's folder."""
     restored_s: float | None = None
@@ -181,8 +183,8 @@ class Deployment(Struct, frozen=True):
 
     @property
     def secret(self) -> bytes:
-        """What the control sites derive their keys from. It outlasts a change of the token, as their seals must."""
-        return (self.founding_token or self.token).encode()
+        """What the control sites derive their keys from."""
+        return self.token.encode()
 
     def listen_for_clients(self, site: str) -> socket.socket:
         """Open a site's API port. Outside a cluster it shares that with the launcher's reservation: see `_hold`."""

@@ -48,7 +48,7 @@ _PLANNER = "@planner"
 
 
 def sealing_key(secret: bytes) -> bytes:
-    """Derive the control sites' key for seals and warrants from the fleet's lasting secret."""
+    """Derive the control sites' key for seals and warrants from the fleet's secret, which is its first token."""
     return hmac.digest(secret, b"seals", "sha256")
 
 

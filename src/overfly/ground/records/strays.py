@@ -18,17 +18,17 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import islice
 
+from overfly.dtn.proofs import endorsement, seal_of
 from overfly.ground.network.messages import StationReport
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.carrying_over import entries_of, found_again
 from overfly.ground.records.schema import HEAD, JOB, TAKEN_IN, TOMBSTONE, head_of
 from overfly.model import codec
-from overfly.model.bundles import SEAL_BYTES
 from overfly.model.errors import Unavailable
 from overfly.model.identity import FIRST_ERA, Era, JobId
 from overfly.model.job import Delivery
 from overfly.model.messages import Report
-from overfly.model.ports import DAMAGE, PRODUCTS, Disk, ShardHost, SiteHost
+from overfly.model.ports import DAMAGE, PRODUCTS, Disk, SiteHost
 from overfly.model.receipt import RECEIPTS, receipted
 
 PRODUCTS_PER_READ = 100
@@ -46,16 +46,16 @@ class Strays:
 
     async def reported(self, report: Report | StationReport) -> None:
         job, era = _job_in(report), self._archive.era
-        if job.era >= era or not hmac.compare_digest(report.seal, seal_of(self._host, job.key)):
+        if job.era >= era or not self._is_seal_of(job.key, report.seal):
             return
         taken_in = await self._host.records.get_many([TAKEN_IN + site for site in self._sites])
         has_products = all(entry and codec.decode(entry.value, Era) == era for entry in taken_in)
         if has_products and not self._is_being_submitted(job.key):
             await _write_again(self._host, self._archive, {job: None})
 
-
-def seal_of(site: SiteHost | ShardHost, key: str) -> bytes:
-    return hmac.digest(site.sealing_key, key.encode(), "sha256")[:SEAL_BYTES]
+    def _is_seal_of(self, key: str, seal: bytes) -> bool:
+        is_endorsed = endorsement(seal, key) in self._host.maker_keys.endorsed
+        return is_endorsed or hmac.compare_digest(seal, seal_of(self._host.sealing_key, key))
 
 
 async def take_in_products(host: SiteHost, archive: Archive) -> None:

@@ -3,12 +3,12 @@
 from functools import partial
 from typing import NamedTuple
 
+from overfly.dtn.proofs import seal_of
 from overfly.ground.bugs import Bug
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.calls import BUSY
 from overfly.ground.network.messages import Admit
 from overfly.ground.records.schema import LiveJob
-from overfly.ground.records.strays import seal_of
 from overfly.ground.repeats import answer_repeat
 from overfly.ground.shard.runner import JobRunner
 from overfly.ground.shard.submissions import Submission
@@ -153,6 +153,6 @@ class Admitting:
             planned_by=self._state.site,
             waits_for_captures=times.waits_for_captures,
             put_off_s=times.put_off_s,
-            seal=seal_of(self._host, job.key),
+            seal=seal_of(self._host.sealing_key, job.key),
         )
         return record, live

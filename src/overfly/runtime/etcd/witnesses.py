@@ -10,7 +10,8 @@ satellite has. The leader's station passes that on to the next site that asks.
 
 The sites seal each mark with a key that only they have. So a node that is damaged, old or dishonest can prove
 less than it was told, but never more. A plain station that shows no genuine mark vouches for nothing, until sites that
-serve have left it one. The key follows from the first token, so a site also knows the key under which it last served.
+serve have left it one. The key follows from the first token, so a site of a cluster also knows the key under which it
+last served. On one machine, the marks from before are endorsed instead: see `launch/endorsing.py`.
 """
 
 import asyncio
@@ -27,6 +28,7 @@ from typing import Annotated
 import msgspec
 
 from overfly.aio.rpc import Channel, Message, Streams
+from overfly.dtn.proofs import endorsement
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, SILENT_WALL_S
 from overfly.runtime.durable import write_durably
 from overfly.runtime.etcd.lineage import Mark
@@ -150,6 +152,7 @@ class Witnesses:
         self._key, self.plain, self._call = key, frozenset[str](), call
         self.last_key: bytes | None = None
         """The key under which this site's disk last served, if it has."""
+        self.endorsed = frozenset[bytes]()
         self.marked = set[str]()
         """The plain stations that have been left a mark, as far as this site knows."""
         self.before_sealing: Callable[[], None] = lambda: None
@@ -202,11 +205,10 @@ class Witnesses:
 
     def hear(self, sealed: bytes) -> Mark | None:
         """Take in a sealed mark, and return it if it is genuine."""
-        numbers = sealed[:_NUMBER_BYTES], sealed[_NUMBER_BYTES : 2 * _NUMBER_BYTES]
-        mark = Mark(*map(int.from_bytes, numbers))
         keys = filter(None, (self._key, self.last_key))
-        if not any(hmac.compare_digest(sealed, _sealed(mark, key)) for key in keys):
+        if not (any(is_sealed_with(key, sealed) for key in keys) or endorsement(sealed) in self.endorsed):
             return None
+        mark = _mark_in(sealed)
         self.marks[mark.generation] = max(mark, self.marks.get(mark.generation, mark))
         return mark
 
@@ -295,6 +297,25 @@ class Witnesses:
     def seal(self, mark: Mark) -> bytes:
         self.before_sealing()
         return _sealed(mark, self._key)
+
+
+def marking_key(secret: bytes) -> bytes:
+    return hmac.digest(secret, b"marks", "sha256")
+
+
+def marks_kept_in(folder: Path) -> tuple[bytes, ...]:
+    """Return whatever may be a sealed mark in the folder of a station or a satellite."""
+    both = SatelliteWitness(folder).sealed
+    return Witness(folder, ()).held, both[:_SEALED_BYTES], both[_SEALED_BYTES:]
+
+
+def is_sealed_with(key: bytes, sealed: bytes) -> bool:
+    return hmac.compare_digest(sealed, _sealed(_mark_in(sealed), key))
+
+
+def _mark_in(sealed: bytes) -> Mark:
+    numbers = sealed[:_NUMBER_BYTES], sealed[_NUMBER_BYTES : 2 * _NUMBER_BYTES]
+    return Mark(*map(int.from_bytes, numbers))
 
 
 def _sealed(mark: Mark, key: bytes) -> bytes:

@@ -40,6 +40,7 @@ from overfly.runtime.durable import (
 )
 from overfly.runtime.host.rotation import rotate_for_ever
 from overfly.runtime.host.supervisor import Supervisor
+from overfly.runtime.launch.endorsing import signed_with
 from overfly.runtime.launch.local import claim, deploy_locally, renew_credentials, until_signalled
 from overfly.runtime.layout import ARCHIVE, Deployment, Folders, Layout, lay_out_locally
 from overfly.runtime.migrations.descriptions import upgraded_state
@@ -74,8 +75,11 @@ class _State(codec.Extensible, frozen=True):
     token: str
     world: WorldDescription
     founding_token: str | None = None
+    """A replaced token from which the keys have still followed. The next start endorses what it has signed."""
     fleet_id: str = ""
     restored_s: float | None = None
+    endorsed: frozenset[bytes] = frozenset()
+    session_key: bytes = b""
 
 
 def up(
@@ -106,22 +110,27 @@ def up(
             write_durably(data / _USERS_FLEET, b"")
         (data / ENDPOINTS).unlink(missing_ok=True)
         fleet_id = (state and state.fleet_id) or secrets.token_hex(8)
+        session_key = (state and state.session_key) or secrets.token_bytes(32)
         if state is None:
             deployment, start_s = (
-                replace(deploy_locally(fleet, folders, held, tls=tls), fleet_id=fleet_id),
+                replace(
+                    deploy_locally(fleet, folders, held, tls=tls), fleet_id=fleet_id, session_key=session_key
+                ),
                 0.0,
             )
             _clear(data, folders)
         else:
-            deployment = deploy_locally(fleet, folders, held, state.layout, state.token, tls=tls)
+            token, endorsed = new_token() if replaces_token else state.token, state.endorsed
+            if (old := state.founding_token or state.token) != token:
+                endorsed |= signed_with(old.encode(), folders)
+            deployment = deploy_locally(fleet, folders, held, state.layout, token, tls=tls)
             deployment = replace(
                 deployment,
-                founding_token=state.founding_token,
+                session_key=session_key,
+                endorsed=endorsed,
                 fleet_id=fleet_id,
                 restored_s=state.restored_s,
             )
-            if replaces_token:
-                deployment = replace(deployment, token=new_token(), founding_token=deployment.secret.decode())
             start_s = _resume_s(data, folders, fleet)
             _save_state(data, deployment, world, state)
         take_over(data, deployment, fleet.names)
@@ -242,9 +251,11 @@ def _save_state(
         deployment.layout,
         deployment.token,
         world,
-        deployment.founding_token,
+        None,
         deployment.fleet_id,
         deployment.restored_s,
+        deployment.endorsed,
+        deployment.session_key,
     )
     write_with_spare(data / STATE, msgspec.json.encode(replace(old or state, **codec.known_fields(state))))
 

@@ -6,6 +6,8 @@ only a cluster with other hosts too needs new bundles.
 
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from overfly.dtn.proofs import Warrantor
 from overfly.model.errors import InputError
 from overfly.model.ports import MakerKeys
@@ -16,7 +18,7 @@ from overfly.security.trust import read_control_bundle_key, read_maker_keys, sea
 def maker_keys(deployment: Deployment, node: str) -> MakerKeys:
     """Return a node's keys for outputs. Raise `InputError` if its bundle neither has nor implies them."""
     try:
-        return read_maker_keys(deployment.credentials / f"{node}.key")
+        return replace(read_maker_keys(deployment.credentials / f"{node}.key"), endorsed=deployment.endorsed)
     except InputError:
         for site in deployment.fleet.sites if deployment.secret else ():
             with suppress(OSError, ValueError):

@@ -22,6 +22,7 @@ from overfly.api.deliveries import Deliveries
 from overfly.api.desk import with_desk
 from overfly.api.latency import with_latency
 from overfly.api.loss import explaining_loss, naming_awaited, with_acceptance
+from overfly.api.sessions import with_sessions
 from overfly.ground.records.archive import count_in, record_in
 from overfly.ground.records.loss import Remains, records_after_loss, records_without_witness, remains_in
 from overfly.ground.records.schema import HEAD, Head, digest_key, head_of
@@ -101,9 +102,12 @@ async def run_api_process(
     tokens, now = Tokens(records, deployment.token), partial(_now_s, deployment)
     front = make_front(behind, records, archived, tokens, reject, member.tell_witness, now)
     front = naming_awaited(front, member.awaited_sites)
-    api = serve(
-        explaining_loss(front, member.why_lost), listener, crash, identity if deployment.tls else None
-    )
+    front = explaining_loss(front, member.why_lost)
+    if deployment.loopback_key and deployment.session_key:
+        front = with_sessions(
+            front, deployment.session_key, deployment.loopback_key, deployment.urls().values()
+        )
+    api = serve(front, listener, crash, identity if deployment.tls else None)
     try:
         await asyncio.gather(
             member.run(),

@@ -4,7 +4,6 @@ Witnesses are needed while the job records are down, so the roster comes from th
 """
 
 import asyncio
-import hmac
 from contextlib import suppress
 from pathlib import Path
 
@@ -16,7 +15,7 @@ from overfly.model.decoding import UNDECODABLE
 from overfly.model.timeouts import SILENT_WALL_S
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.durable import read_if_readable, write_durably
-from overfly.runtime.etcd.witnesses import Witness, Witnesses
+from overfly.runtime.etcd.witnesses import Witness, Witnesses, marking_key
 from overfly.runtime.joiners import Addresses, HostVersions
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.terrestrial import Terrestrial
@@ -44,13 +43,15 @@ class WitnessStations:
         self._deployment, self._site, self._identity = deployment, site, identity
         self._versions, self._clock = HostVersions(deployment), MissionClock.open(deployment.folders.clock)
         self._stations = set[str]()
-        folder, self._key = deployment.folders.node(site), hmac.digest(deployment.secret, b"marks", "sha256")
+        folder, self._key = deployment.folders.node(site), marking_key(deployment.secret)
         self._note_path, own_mark = folder / _NOTE_FILE, Witness(folder, deployment.fleet.sites).held
         self._note = _read_note(self._note_path)
         self.witnesses = witnesses = Witnesses(self._key, (), (), self._call)
         self._read_roster()
+        witnesses.endorsed = deployment.endorsed
         if self._note:
-            witnesses.last_key, witnesses.marked = self._note.key, set(self._note.plain_stations)
+            witnesses.last_key = self._note.key if deployment.owner else None
+            witnesses.marked = set(self._note.plain_stations)
         elif own_mark:
             witnesses.marked = set(witnesses.plain)
         witnesses.before_sealing = self._write_note

@@ -28,3 +28,14 @@ def test_a_job_that_is_submitted_in_the_dark_starts_when_a_search_of_every_minut
             assert start_of(job_of(capture), epoch, 0) == pytest.approx(dawn_s, abs=1)
             days_off += dawn_s > 2 * DAY_S
     assert days_off > 10
+
+
+def test_a_job_starts_at_its_next_daylight_though_that_is_days_off() -> None:
+    winter = datetime(2027, 1, 4, tzinfo=UTC)
+    capture = Step("cap", "capture", size_mb=1, lat=58.2, lon=12, min_sun_elevation_deg=10)
+    dawn_s = allowed_spans(capture, winter, 0, 20 * DAY_S)[0, 0]
+    assert dawn_s > 3 * DAY_S
+    start_s = start_of(
+        Job("a", (capture, Step("out", "downlink", ("cap",))), start="when_possible"), winter, 0
+    )
+    assert abs(start_s - dawn_s) < 60

@@ -58,11 +58,14 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
             "retired": [node for node in fleet.retired if fleet.has_retired(node, host.now())],
             "resolution_m": resolutions_m(fleet),
         }
+        lead = site.membership.lead
         here = {
             "site": host.name,
             "role": holder_of(request).role,
             "clock": clock(),
             "interval_s": INTERVAL_S,
+            "is_led": site.serving,
+            "refusing": "paused" if lead and lead.is_paused else "disk" if site.full_disks() else None,
         }
         return as_json(200, nodes | here)
 

@@ -18,6 +18,7 @@ export async function call(path, limitWallS = 10, signal = AbortSignal.timeout(1
 
 /** Over plain HTTP a stranger may take the port, and even serve this page. So the tab then keeps only a session. */
 export async function enter(token) {
+  if (/[^!-~]/.test(token)) throw new Refusal(401, "no token has such a character");
   const response = await ask("fleet", { Authorization: `Bearer ${token}`, "Overfly-Session": "ask" }, AbortSignal.timeout(10_000));
   sessionStorage.token = response.headers.get("Overfly-Session") ?? token;
 }
@@ -30,16 +31,6 @@ async function ask(path, headers, signal) {
 }
 
 export const get = async (path) => (await call(path)).json();
-
-/** Repeats the work while the tab is in view. A site that fails shows up as old data in the header. */
-export async function repeat(everyWallS, work) {
-  for (;;) {
-    if (!document.hidden) {
-      await work().catch((error) => (error.status === 401 ? location.reload() : console.warn(error)));
-    }
-    await sleep(everyWallS);
-  }
-}
 
 /** Server-sent events. `EventSource` cannot send a token. */
 export async function* events(path) {

@@ -20,7 +20,9 @@ export class JobList {
   #targetS = 0;
   #filter = "All";
 
-  constructor() {
+  constructor(source) {
+    this.source = source;
+    $("#filters").append(...Object.keys(FILTERS).map((name) => html("button", { onclick: () => this.#choose(name) })));
     $("#list").onscroll = () => this.#drawRows();
     $("#search").oninput = () => this.#choose(this.#filter);
   }
@@ -29,13 +31,13 @@ export class JobList {
     [this.#jobs, this.#targetS] = [jobs, targetS];
     const sought = $("#search").value.toLowerCase();
     const found = sought ? jobs.filter((job) => job.key.toLowerCase().includes(sought)) : jobs;
-    const buttons = Object.entries(FILTERS).map(([name, admits]) => {
-      const admitted = found.filter((job) => admits(job, targetS));
+    Object.entries(FILTERS).forEach(([name, admits], i) => {
+      const [admitted, button] = [found.filter((job) => admits(job, targetS)), $("#filters").children[i]];
       if (name === this.#filter) this.#shown = admitted;
-      return html("button", { "aria-pressed": name === this.#filter, onclick: () => this.#choose(name) },
-        `${name} ${count(admitted.length)}`);
+      const words = this.source.state === "unknown" ? name : `${name} ${count(admitted.length)}`;
+      if (button.textContent !== words) button.textContent = words;
+      button.setAttribute("aria-pressed", name === this.#filter);
     });
-    show($("#filters"), buttons);
     this.#drawRows();
   }
 
@@ -51,17 +53,23 @@ export class JobList {
     const inView = this.#shown.slice(first, first + Math.ceil(clientHeight / ROW_PX) + 1);
     sheet.style.height = `${this.#shown.length * ROW_PX}px`;
     const rows = inView.map((job, i) => this.#row(job, first + i));
-    show(sheet, rows.length ? rows : [html("div", { class: "empty" }, this.#jobs.length ? "No such job." : "No jobs yet: place one with overfly order.")]);
+    show(sheet, rows.length ? rows : [html("div", { class: "empty" }, this.#whyEmpty())]);
+  }
+
+  #whyEmpty() {
+    const { state, trouble } = this.source;
+    if (state !== "current") return trouble ? `The jobs cannot be read: ${trouble}` : "Reading the jobs…";
+    return this.#jobs.length ? "No job matches." : "No jobs yet: place one with overfly order.";
   }
 
   #row(job, place) {
     const latencyS = latencyOf(job, clock.now());
     const tone = isLate(job) ? "bad" : latencyS > this.#targetS ? "warn" : hasEnded(job) ? "good" : "busy";
     return html("a", { class: "job", href: jobHref(job.key), style: { top: `${place * ROW_PX}px` } },
-      html("span", {}, job.key,
+      html("span", { class: "key" }, html("span", { title: job.key }, job.key),
         job.priority === "urgent" && html("em", { class: "busy" }, "urgent"),
         job.setback && html("em", { class: "warn", title: job.setback }, "set back")),
-      html("span", { class: STATUS_TONE[job.status] ?? "busy" }, job.status, isLate(job) && " late"),
+      html("span", { class: STATUS_TONE[job.status] ?? "busy" }, job.removed ?? [job.status, isLate(job) && " late"]),
       html("span", { class: "dim" }, moment(job.start_s, timeOfDay)),
       latencyS === Infinity
         ? html("span", { class: "dim" }, job.reason)

@@ -21,6 +21,8 @@ const BESIDE_PX = 412;
 const MAX_STEPS_ON_TOP = 24;
 /** A site may first have to fetch the product from another over a limited line, and each try starts that again. */
 const PRODUCT_WAIT_WALL_S = 3600;
+/** The job is another's, was never admitted, or has expired. */
+const NOT_THERE = [403, 404, 410];
 
 const card = (title, note, ...content) =>
   html("section", { class: "card" }, html("h2", {}, title, html("small", {}, note)), ...content);
@@ -50,13 +52,14 @@ export class JobPage {
     const key = this.#key;
     if (key === null) return;
     try {
-      if (!this.#history || !hasEnded(this.#history.record)) {
-        const history = await get(`${jobPath(key)}/history`);
-        if (key !== this.#key) return;
-        this.#history = history;
-      }
+      const history = await latest(key, this.#history);
+      if (key !== this.#key) return;
+      this.#history = history;
     } catch (error) {
+      const isAnswer = NOT_THERE.includes(error.status);
+      if (key === this.#key && isAnswer) this.#history = null;
       if (key === this.#key && !this.#history) show($("#job"), [card(key, "", html("p", { class: "bad" }, error.message), back())]);
+      if (isAnswer) return;
       throw error;
     }
     this.#draw(targetS);
@@ -72,7 +75,7 @@ export class JobPage {
     if (mine !== this.#pictureCall) return;
     if (picture) this.#picture = URL.createObjectURL(picture);
     else this.#pictureCall = null;
-    this.#draw(targetS);
+    if (this.#history) this.#draw(targetS);
   }
 
   async #download(key) {
@@ -111,7 +114,8 @@ export class JobPage {
         html("span", { class: "dim" }, record.priority, record.owner && ` · ${record.owner}`),
         html("span", { class: "bad" }, record.reason)),
       html("div", { class: "facts" },
-        figure(hasEnded(record) ? "Latency" : "Expected latency", span(latencyS), `target ${span(targetS)}`, latencyS > targetS ? "warn" : "good"),
+        record.status !== "cancelled" &&
+          figure(hasEnded(record) ? "Latency" : "Expected latency", span(latencyS), `target ${span(targetS)}`, latencyS > targetS ? "warn" : "good"),
         !hasEnded(record) && record.likely_by_s &&
           figure("Nine in ten by", moment(record.likely_by_s, timeOfDay), `a latency of ${span(record.likely_by_s - record.start_s)}`),
         figure("Start", moment(record.start_s, timeOfDay), `deadline ${span(record.due_s - record.start_s)} later`),
@@ -143,7 +147,7 @@ export class JobPage {
 
   #product(record) {
     const { delivery } = record;
-    if (record.removed) return [html("p", { class: "empty" }, record.removed === "deleted" ? "Its owner has deleted it." : "It has expired.")];
+    if (record.removed) return [html("p", { class: "empty" }, record.removed === "deleted" ? "It has been deleted." : "It has expired.")];
     if (!delivery) {
       return [html("p", { class: "empty" }, hasEnded(record) ? "There is none." : `Expected at ${moment(record.expected_s, timeOfDay)}.`)];
     }
@@ -152,10 +156,15 @@ export class JobPage {
     return [
       this.#picture && html("img", { src: this.#picture, alt: "A quick look at the product" }),
       html("dl", {}, Object.entries(facts).flatMap(([name, value]) => [html("dt", {}, name), html("dd", { title: value }, value)])),
-      html("button", { onclick: () => this.#download(record.key) }, "Download the product"),
+      this.getsProducts && html("button", { onclick: () => this.#download(record.key) }, "Download the product"),
       this.#trouble && html("p", { class: "bad", role: "alert" }, this.#trouble),
     ];
   }
+}
+
+/** Once a job has ended, only its record can change. */
+async function latest(key, known) {
+  return known && hasEnded(known.record) ? { ...known, record: await get(jobPath(key)) } : get(`${jobPath(key)}/history`);
 }
 
 /** The exposures that the plan shares, and what it expects of the flight limits, where the fleet has them. */
@@ -173,6 +182,7 @@ function flightFigures(tasks) {
 async function download(key) {
   const product = await (await call(`${jobPath(key)}/product`, PRODUCT_WAIT_WALL_S)).blob();
   const href = URL.createObjectURL(product);
-  html("a", { href, download: `${key}.${product.type === "image/tiff" ? "tif" : "geojson"}` }).click();
+  // A browser drops the dots with which a name begins.
+  html("a", { href, download: `${key.replace(/^\./, "%2E")}.${product.type === "image/tiff" ? "tif" : "geojson"}` }).click();
   URL.revokeObjectURL(href);
 }

@@ -1,8 +1,11 @@
 // The newest jobs: listed once, and then kept up to date from the stream of changes.
 
-import { events, get, repeat } from "./api.js";
+import { events, get } from "./api.js";
+import { Source } from "./sources.js";
 
 const MAX = 20000;
+/** A stream that has no news shows this often that it is alive. */
+const KEEP_ALIVE_WALL_S = 4;
 export const STATUS_TONE = { accepted: "dim", delivered: "good", failed: "bad", cancelled: "dim" };
 
 export const hasEnded = (job) => ["delivered", "failed", "cancelled"].includes(job.status);
@@ -20,6 +23,7 @@ export class Jobs {
   #byKey = new Map();
   #cursor = null;
   #changed = false;
+  source = new Source("the jobs", KEEP_ALIVE_WALL_S);
   /** Newest first. */
   all = [];
   /** Of the jobs that were delivered or failed, sorted. */
@@ -31,11 +35,12 @@ export class Jobs {
   }
 
   follow() {
-    repeat(1, async () => {
+    this.source.follow(async () => {
       this.#cursor ??= await this.#list();
       for await (const { id, data } of events(`changes?after=${this.#cursor}`)) {
         if (data) this.#take(JSON.parse(data));
         this.#cursor = id ?? this.#cursor;
+        this.source.heard();
       }
     });
   }

@@ -1,6 +1,6 @@
 // Signs in, and then keeps the page in step with the site that served it.
 
-import { enter, get, repeat } from "./api.js";
+import { enter, get, sleep } from "./api.js";
 import { $, called, figure, html, show, titles } from "./dom.js";
 import { Globe } from "./globe.js";
 import { drawIncidents } from "./incidents.js";
@@ -8,13 +8,14 @@ import { JobList } from "./job-list.js";
 import { Jobs, hasEnded, isLate, percentile, latencyOf } from "./jobs.js";
 import { drawLoad, drawOutages, drawPerformance } from "./panels.js";
 import { Sky } from "./sky.js";
+import { Source, marked, worstOf } from "./sources.js";
 import { JobPage } from "./job-page.js";
 import { clock, count, dateOf, moment, span } from "./time.js";
 import { drawLatencies } from "./latency-plot.js";
 
 const TARGET_MINUTES = 110;
-const STALE_WALL_S = 4;
 const FRAME_MS = 30;
+const REFUSING = { paused: "admission is paused", disk: "the fleet's disks are full" };
 
 const fleet = await signIn();
 for (const [name, title] of Object.entries(fleet.titles)) titles.set(name, title);
@@ -22,26 +23,51 @@ const retired = new Set(fleet.retired);
 const inService = (names) => count(names.filter((name) => !retired.has(name)).length);
 const rosterOf = (some) => JSON.stringify([some.satellites.length, some.stations.length, some.retired]);
 const seesAll = fleet.role !== "analyst";
-const [jobs, list, jobPage] = [new Jobs(), new JobList(), new JobPage(fleet)];
+const jobs = new Jobs();
+const [list, jobPage] = [new JobList(jobs.source), new JobPage(fleet)];
+const sources = {
+  clock: new Source(`the time at ${fleet.site}`, 1),
+  fleet: new Source("the fleet", 2),
+  jobs: jobs.source,
+  job: new Source("this job", 1),
+  ...(seesAll && {
+    overview: new Source("the leader's overview", 1),
+    admission: new Source("admission", 1),
+    incidents: new Source("the incidents", 2),
+    doubts: new Source("the orbits", 5),
+    sky: new Source("the positions", 0.5),
+  }),
+};
 const targetS = () => 60 * (Number($("#target").value) > 0 ? Number($("#target").value) : TARGET_MINUTES);
-let pause = null;
+let { is_led: isLed, refusing } = fleet;
+let admission = {};
 let orbits = { decayed: new Set(), unreached: [], doubts: [] };
 let overview = null;
-let overviewMs = 0;
 
 async function signIn() {
-  for (let token; ; ) {
+  let [typed, wake] = [null, null];
+  $("#sign-in").onsubmit = (event) => {
+    event.preventDefault();
+    typed = $("#sign-in input").value.trim();
+    $("#sign-in").reset();
+    wake?.();
+  };
+  for (;;) {
+    const token = typed;
+    let mayPass = false;
     try {
+      typed = null;
       if (token) await enter(token);
       if (sessionStorage.token) return await get("fleet");
     } catch (error) {
       const unknown = token ? "This fleet has no such token." : "The fleet has restarted, or the token has been revoked. Sign in again.";
       $("#refusal").textContent = error.status === 401 ? unknown : error.message;
+      // The token itself is sent again only to a site that has answered: see `enter`.
+      mayPass = error.status ? error.status >= 429 : !token;
     }
     $("#sign-in").hidden = false;
-    await new Promise((entered) => ($("#sign-in").onsubmit = (event) => entered(event.preventDefault())));
-    token = $("#sign-in input").value.trim();
-    $("#sign-in").reset();
+    if (mayPass) await sleep(1).then(() => (typed ??= token));
+    else if (!typed) await new Promise((entered) => (wake = entered));
   }
 }
 
@@ -55,19 +81,38 @@ function route() {
 
 function drawHeader() {
   $("#clock").textContent = `${dateOf(clock.now()).toISOString().slice(0, 19).replace("T", " ")} UTC · ${clock.speed}×`;
-  const overviewAge = (performance.now() - overviewMs) / 1000;
+  const [worst, down] = [worstOf(Object.values(sources)), sitesDown()];
   const [tone, words] =
-    clock.sinceAnswerS() > STALE_WALL_S ? ["bad", `no answer from ${fleet.site} for ${span(clock.sinceAnswerS())}`]
-    : seesAll && !overview ? ["warn", "waiting for the leader"]
-    : seesAll && overviewAge > STALE_WALL_S ? ["warn", `no leader heard for ${span(overviewAge)}`]
-    : pause ? ["warn", "admission is paused"]
+    sources.clock.state === "old" ? ["bad", `no answer from ${fleet.site} for ${span(clock.sinceAnswerS())}`]
+    : worst ? ["warn", worst.words]
+    : isLed === false ? ["warn", `${fleet.site} hears no leader`]
+    : refusing ? ["warn", REFUSING[refusing]]
+    : down.length ? ["warn", `control sites down: ${down.length}`]
     : ["good", "● live"];
   Object.assign($("#age"), { hidden: false, className: `pill ${tone}`, textContent: words });
+  drawWarnings();
+  marked($("#jobs"), sources.jobs);
+  marked($("#job"), sources.job);
+  if (!seesAll) return;
+  marked($("#globe"), sources.overview, sources.sky);
+  marked($("#incidents"), sources.incidents);
+  for (const panel of ["#load", "#performance"]) marked($(panel), sources.overview);
+}
+
+function sitesDown() {
+  return fleet.stations.filter(({ name, control }) => control && Object.hasOwn(overview?.down ?? {}, name)).map(({ name }) => name);
 }
 
 function drawWarnings() {
-  const paused = pause ? [`new jobs are refused: ${pause.reason} · paused by ${pause.by} at ${moment(pause.since_s)}`] : [];
-  show($("#warnings"), [...paused, ...orbits.doubts].map((words) => html("p", {}, words)));
+  const [{ pause, full_disks: full }, down] = [admission, sitesDown()];
+  const warnings = [
+    pause && `new jobs are refused: ${pause.reason} · paused by ${pause.by} at ${moment(pause.since_s)}`,
+    full && `new jobs are refused: no room on the disk of ${full.join(", ")}`,
+    !seesAll && refusing && `new jobs are refused: ${REFUSING[refusing]}`,
+    down.length && `these control sites are down: ${down.join(", ")}`,
+    ...orbits.doubts,
+  ];
+  show($("#warnings"), warnings.filter(Boolean).map((words) => html("p", {}, words)));
 }
 
 function drawJobs() {
@@ -75,7 +120,12 @@ function drawJobs() {
   jobs.settle();
   list.draw(jobs.all, targetS());
   drawLatencies($("#latencies"), jobs, targetS());
-  show($("#figures"), [...jobFigures(), ...(overview ? fleetFigures() : [])]);
+  const ofJobs = jobs.source.state === "unknown" ? [figure("Jobs", "?", "")] : jobFigures();
+  const ofFleet = overview ? fleetFigures() : [figure("Nodes down", "?", "")];
+  show($("#figures"), [
+    ...ofJobs.map((it) => marked(it, jobs.source)),
+    ...(seesAll ? ofFleet.map((it) => marked(it, sources.overview, sources.doubts)) : []),
+  ]);
 }
 
 function jobFigures() {
@@ -124,19 +174,15 @@ function watchFleet() {
     drawnMs = timeMs;
     globe.draw(overview, orbits.decayed);
   });
-  repeat(2, async () => drawIncidents(await get("incidents")));
-  repeat(1, async () => {
-    ({ pause } = await get("admission"));
-    drawWarnings();
-  });
-  repeat(5, async () => {
+  sources.incidents.poll(async () => drawIncidents(await get("incidents")));
+  sources.admission.poll(async () => (admission = await get("admission")));
+  sources.doubts.poll(async () => {
     const { out_of_orbit, out_of_reach, doubts } = await get("fleet/doubts");
     orbits = { decayed: new Set(out_of_orbit), unreached: out_of_reach, doubts };
-    drawWarnings();
   });
-  repeat(0.5, () => sky.fetch(clock.now()));
-  repeat(1, async () => {
-    [overview, overviewMs] = [await get("fleet/overview"), performance.now()];
+  sources.sky.poll(() => sky.fetch(clock.now()));
+  sources.overview.poll(async () => {
+    overview = await get("fleet/overview");
     $("#sites").textContent = `served by ${fleet.site} · led by ${overview.leader}`;
     for (const draw of [drawLoad, drawOutages, drawPerformance]) draw(overview);
   });
@@ -157,8 +203,12 @@ route();
 jobs.follow();
 if (seesAll) watchFleet();
 setInterval(drawHeader, 200);
-// Nodes are numbered by the roster, so the page begins again when one has joined or retired.
-repeat(5, async () => rosterOf(await get("fleet")) === rosterOf(fleet) || location.reload());
-repeat(1, async () => clock.set(await get("fleet/clock")));
-repeat(1, async () => drawJobs());
-repeat(1, () => jobPage.refresh(targetS()));
+setInterval(() => document.hidden || drawJobs(), 1000);
+sources.fleet.poll(async () => {
+  const latest = await get("fleet");
+  ({ is_led: isLed, refusing } = latest);
+  // Nodes are numbered by the roster, so the page begins again when one has joined or retired.
+  if (rosterOf(latest) !== rosterOf(fleet)) location.reload();
+});
+sources.clock.poll(async () => clock.set(await get("fleet/clock")));
+sources.job.poll(() => jobPage.refresh(targetS()));

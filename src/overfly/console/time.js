@@ -24,10 +24,14 @@ export const dateOf = (timeS) => new Date(clock.epochMs + 1000 * timeS);
 export const timeOfDay = (timeS) => dateOf(timeS).toISOString().slice(11, 19);
 export const minuteOfDay = (timeS) => timeOfDay(timeS).slice(0, 5);
 const dayOf = (timeS) => Math.floor(dateOf(timeS) / 86400000);
-const DAY = new Intl.DateTimeFormat("en", { month: "short", day: "numeric", timeZone: "UTC" });
-/** With its date unless that is today's: at speed 120 a day lasts twelve minutes. */
+const yearOf = (timeS) => dateOf(timeS).getUTCFullYear();
+const dateInWords = (timeS) =>
+  dateOf(timeS).toLocaleDateString("en", {
+    year: yearOf(timeS) === yearOf(clock.now()) ? undefined : "numeric", month: "short", day: "numeric", timeZone: "UTC",
+  });
+/** With its date unless that is today's, since at speed 120 a day lasts twelve minutes, and with any other year. */
 export const moment = (timeS, today = minuteOfDay) =>
-  dayOf(timeS) === dayOf(clock.now()) ? today(timeS) : `${DAY.format(dateOf(timeS))} ${minuteOfDay(timeS)}`;
+  dayOf(timeS) === dayOf(clock.now()) ? today(timeS) : `${dateInWords(timeS)} ${minuteOfDay(timeS)}`;
 export const count = (number) => number.toLocaleString("en");
 
 export function span(seconds) {

@@ -75,7 +75,7 @@ def site(
             assert put_product(disk, record.key, record.delivery, data.read)
         disk.sync()
     entries = {name: value for record in recent for name, value in entries_of(history(record)).items()}
-    write_first_copy(folder / RECORDS_FOLDER, {**entries, **also, HEAD: codec.encode(Head())})
+    write_first_copy(folder / RECORDS_FOLDER, {**entries, HEAD: codec.encode(Head()), **also})
     if owner:
         write_owner(folder / OWNER, owner)
     return folder

@@ -106,6 +106,9 @@ def test_a_pause_in_admission_shows_until_it_ends(fleet: Up, data: Path, page: P
         try:
             expect(page.locator("#age.warn")).to_have_text("admission is paused")
             expect(page.locator("#warnings")).to_contain_text(KEY)
+            analyst = {"Authorization": f"Bearer {operator.add_token(Principal('pat', 'analyst'))}"}
+            url = f"{fleet.urls[-1]}/v1/fleet"
+            eventually(lambda: fleet.http.get(url, headers=analyst).json().get("refusing") == "paused")
         finally:
             operator.resume_admission()
     expect(page.locator("#age.good")).to_be_visible()

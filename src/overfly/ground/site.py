@@ -218,6 +218,7 @@ class SiteCore(StationCore):
             is_behind=self.leader.state.is_overloaded,
             renews=self._election.renewed_term,
             full_disks=self.leader.sequencer.admissions.full_disks(),
+            is_paused=self.leader.sequencer.admissions.pause is not None,
             undecided_s=self.leader.sequencer.shards.undecided_s,
             seats=tuple(owner.seat for owner in self.leader.sequencer.shards),
             taken_s=self.leader.sequencer.shards.taken_s - max(self.membership.unread()),

@@ -121,6 +121,8 @@ class Heartbeat(codec.Message, frozen=True):
     """Whether the sender has for a while been unable to read the job records or the archive."""
     is_placing: bool = False
     """Whether the sender may be about to ask other sites to keep products for which it has no room."""
+    is_paused: bool = False
+    """Whether the leader has paused admission."""
 
 
 class Versions(codec.Message, frozen=True):

@@ -14,5 +14,4 @@ Without the record, a new file is known to have the first orbits if it has the o
 
 **Cost.** One write, after the upgrade.
 
-**Still open.** If one stop or restore both upgrades the fleet and changes its nodes in any other way, no leader of this release sees the old file. Nothing then says whether the new file means to move a satellite,
-so its orbits hold. `tests/known_issues/test_stops.py` shows it.
+A stop that is also the upgrade needed [another fix](a-stop-went-unnoticed.md).

@@ -13,5 +13,4 @@ It does the same for the refits of earlier releases, which do not say for which 
 
 **Cost.** Such a stop makes one version, and so does the upgrade of a fleet that has been refitted.
 
-**Still open.** A stop goes unnoticed if its file gives a refitted node just the hardware of the file that the hosts ran on, or if it is also the upgrade to this release.
-`tests/known_issues/test_stops.py` shows both.
+A stop that is also the upgrade needed [another fix](a-stop-went-unnoticed.md).

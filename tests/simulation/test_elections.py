@@ -215,20 +215,7 @@ def test_a_backlog_of_products_is_forwarded_and_confirmed_a_few_jobs_at_a_time(
     assert len({event["job"] for event in stage.all("delivered")}) == 30
 
 
-@pytest.mark.parametrize(
-    "held_wall_s",
-    [
-        10,
-        pytest.param(
-            30,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="once the questions time out, a `Resend` forwards even what two sites have reported",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("held_wall_s", [10, 30])
 def test_a_backlog_that_is_at_its_sites_is_not_forwarded_again_while_their_answers_are_awaited(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, held_wall_s: float
 ) -> None:

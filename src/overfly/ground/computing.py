@@ -8,7 +8,7 @@ copy must be made again. Storage is not, so a station keeps every piece that pas
 ended, and a repair can start from there.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import partial
 
 from msgspec.structs import replace
@@ -185,7 +185,9 @@ class ComputingStation(StationCore, Worker):
     def _product_pieces(self, job: str) -> list[Held]:
         return [held for pieces in self._products_of(job).values() for held in pieces.values()]
 
-    def _forward(self, pieces: list[Held], also: tuple[str, ...] = (), *, is_new: bool = False) -> None:
+    def _forward(
+        self, pieces: list[Held], push_bytes: float, also: Sequence[str] = (), but: Sequence[str] = ()
+    ) -> None:
         """Send nothing unasked while a site leads, since it books a product's way to two sites that are up."""
         if self.membership.leader is None and (
             products := [held for held in pieces if held.piece.is_product]

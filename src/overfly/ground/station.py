@@ -1,6 +1,7 @@
 """A ground station's logic: it relays control bundles, points for booked passes, and holds what is downlinked."""
 
 import math
+from collections.abc import Sequence
 from functools import partial
 from itertools import groupby
 
@@ -37,7 +38,7 @@ REPEATS_PER_WALL_S = 20
 SPARES_REPEAT_S = 240
 """A report of nothing but spares is repeated no sooner than this. After a mass failure most jobs have some."""
 FORWARD_AGAIN_S = 1800
-"""Any message may be lost, so a station forwards all that it holds again this often."""
+"""Any message may be lost, so a station offers all that it holds again this often."""
 FRESH_S = 5.0
 """A piece that was sent no longer ago than this can still be durable in time, wherever it has waited."""
 
@@ -69,7 +70,10 @@ class StationCore(Agent):
         self._first_sent_s: dict[str, float] = {}
         """When each site sent the first heartbeat that came while this station's clock read `_heard_at_s`."""
         self._heard_at_s = -math.inf
-        self._to_forward = InTurns[str](host, lambda job: self._forward(self.store.of_job(job)))
+        self._to_forward = InTurns[str](
+            host, lambda job: self._forward(self.store.of_job(job), PUSH_AGAIN_BYTES)
+        )
+        self._to_offer = InTurns[str](host, lambda job: self._forward(self.store.of_job(job), 0))
         self._to_report_holdings = InTurns[str](host, partial(self._report_holdings, is_repeat=True))
         self._held_up: set[str] = set()
         """The jobs whose products have been logged as held up here for lack of a leader, since one was last heard."""
@@ -159,7 +163,9 @@ class StationCore(Agent):
             case msg.FetchPiece():
                 self._send_data(message, self._transfer.answer(message))
             case msg.Resend():
-                self._forward(self.store.of_job(message.job), message.sites, message.holders)
+                self._forward(
+                    self.store.of_job(message.job), PUSH_AGAIN_BYTES, message.sites, message.holders
+                )
                 self._report_holdings(message.job)
             case msg.AskReport():
                 self.calls.reply(message, Answer(200, body=codec.encode(self._report_on(message.job))))
@@ -256,7 +262,7 @@ class StationCore(Agent):
         self._tell_leader(msg.MissedPass(self.host.name, missed))
 
     def arrived(self, held: Held) -> None:
-        self._forward([held], is_new=True)
+        self._forward([held], math.inf)
         self._piece_stored(held.piece.output)
 
     def corrupted(self, held: Held) -> None:
@@ -270,18 +276,13 @@ class StationCore(Agent):
         self._for_leader.add(msg.encode(message), self.membership.lead if self.membership.leader else None)
 
     def _forward(
-        self,
-        pieces: list[Held],
-        also: tuple[str, ...] = (),
-        but: tuple[str, ...] = (),
-        *,
-        is_new: bool = False,
+        self, pieces: list[Held], push_bytes: float, also: Sequence[str] = (), but: Sequence[str] = ()
     ) -> None:
         """Send pieces to their job's two product sites, and `also` to those, `but` not to these."""
         for output, run in groupby(pieces, lambda held: held.piece.output):
             chosen = dict.fromkeys((*sites_for_pieces(self.membership, output.job)[:2], *also))
             self._transfer.send(
-                list(run), [site for site in chosen if site not in (self.host.name, *but)], is_new=is_new
+                list(run), [site for site in chosen if site not in (self.host.name, *but)], push_bytes
             )
 
     def send_product(self, request: msg.Fetch) -> None:
@@ -384,8 +385,8 @@ class StationCore(Agent):
         places = self.membership.places(), frozenset(self.membership.full)
         if places != self._places or now_s > self._forwarded_s + FORWARD_AGAIN_S:
             # A site has joined, left or filled up, or a message may have been lost, so pieces may lack a second copy.
+            (self._to_offer if places == self._places else self._to_forward).add(self.store.jobs)
             self._places, self._forwarded_s = places, now_s
-            self._to_forward.add(self.store.jobs)
         for job in self._repeat_s.keys() - self.store.jobs.keys():
             del self._repeat_s[job]  # The product store has taken over the product's pieces.
         self._notice_wait_for_leader()

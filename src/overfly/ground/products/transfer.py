@@ -40,15 +40,15 @@ class PieceTransfer:
         self._offered: dict[str, dict[tuple[Output, int], None]] = {}
         """The pieces that are still to be fetched, for each station that is being fetched from."""
 
-    def send(self, pieces: Sequence[Held], sites: Sequence[str], *, is_new: bool) -> None:
-        """Send or offer some pieces of one output to `sites`."""
+    def send(self, pieces: Sequence[Held], sites: Sequence[str], push_bytes: float) -> None:
+        """Send some pieces of one output to `sites`, or offer them if they have more than `push_bytes`."""
         label = pieces[0].piece
         messages: Sequence[msg.Message] = [
             msg.Offer(self._host.name, label.output, tuple(held.piece.index for held in pieces))
         ]
-        if not label.is_large(self._settings):
+        if push_bytes and not label.is_large(self._settings):
             forwards = [forward for held in pieces if (forward := self._forward(held))]
-            if is_new or sum(len(forward.data) for forward in forwards) <= PUSH_AGAIN_BYTES:
+            if sum(len(forward.data) for forward in forwards) <= push_bytes:
                 messages = forwards
         for message in messages:
             for site in sites:

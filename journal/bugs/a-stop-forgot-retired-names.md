@@ -8,7 +8,7 @@
 
 **Fix.** The record of the last fleet file keeps those names, and is written before the versions are deleted. A node of such a name cannot join, and leaves again if a stop's file lists it.
 
-**Tests.** The last two in `tests/simulation/test_stops.py`.
+**Tests.** The two tests of retired nodes in `tests/simulation/test_stops.py`.
 
 **Cost.** A stop can no longer bring a retired node back, unless that stop is also the upgrade from a release that allowed it.
 

@@ -50,3 +50,13 @@ def test_after_a_restore_the_records_decide() -> None:
     other = replace(THIRD, from_s=777.0)
     assert start(disk := full_disk(), NewVersions((SECOND, other), 3, 0)) == start(disk) == (SECOND, other)
     assert start(disk := full_disk(), NewVersions((SECOND,), 2, NOW_S + 1)) == start(disk) == (SECOND,)
+
+
+def test_a_satellite_carries_over_the_orbits_whose_elements_a_stop_leaves_alone() -> None:
+    same, edited, *others = FLEET.satellites
+    fresh = FleetVersion.of(2, 0, 0, [replace(one, raan_deg=0.01) for one in (same, edited)])
+    start(disk := MemoryDisk(), NewVersions((fresh,), 2, 0))
+    file = replace(FLEET, satellites=(same, replace(edited, raan_deg=77), *others))
+    for _ in range(2):
+        (carried,) = start(disk := disk.after_crash(), fleet=file)
+        assert list(carried.elements()) == [replace(same, raan_deg=0.01)]

@@ -5,6 +5,8 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from overfly.dtn.almanac_keeper import AlmanacKeeper
+from overfly.ground.records.schema import VERSION
 from overfly.ground.records.trail import search
 from overfly.ground.sequencer.updates import Outlook
 from overfly.ground.sequencer.version_records import first_orbits_entry, writes_for
@@ -13,10 +15,13 @@ from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.roster import RosterChange
 from overfly.model.trail import TrailQuery
+from tests.new_orbits import Shift
+from tests.simulation.stage import Stage, chain
 from tests.simulation.test_fleet_files import inherit, start_on, store_mb
 from tests.simulation.test_outages import answer, service
 from tests.simulation.test_refits import draft_of, with_stores
 from tests.simulation.test_timelines import Flight
+from tests.swarm.fleets import ALL_SHAPES, SHAPES
 
 
 @pytest.mark.parametrize("is_triggered", [True, False])
@@ -129,3 +134,32 @@ def test_a_stop_whose_file_still_lists_a_retired_node_does_not_bring_it_back(tmp
     retire_under(flight, replace(new, satellites=new.satellites[:-1]), "s-001")
     assert list(flight.almanac.roster(new).leaving) == ["s-001"]
     assert flight.degrees(0, 50_000) == [0.01]
+
+
+@pytest.mark.parametrize("is_upgrade", [False, True])
+def test_a_stop_strands_no_satellite_that_is_far_from_the_orbit_in_its_file(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_upgrade: bool
+) -> None:
+    """The records and the satellites' disks are made what they would be after a stop that has dropped a station."""
+    monkeypatch.setitem(ALL_SHAPES, "no-crosslinks", SHAPES["sparse"]._replace(terminals=0))
+    names = [str(number) for number in range(8)]
+    stage = Stage(
+        tmp_path, chain(), shape="no-crosslinks", shifts=[Shift(300, 400, dict.fromkeys(names, 3550))]
+    )
+    stage.run(600)
+    new, (moved,) = stage.world.fleet.first, stage.world.contacts.almanac.versions
+    old = replace(new, stations=(*new.stations, replace(new.stations[0], name="gone", control=False)))
+    before = Outlook(old, Almanac([moved]))
+    put = writes_for(Outlook(old, Almanac()), before)[0] | first_orbits_entry(before)
+    stage.world.cluster.commit({}, put, [entry.key for entry in stage.world.cluster.changed(VERSION, 0)])
+    for machine in map(stage.world.machines.get, names):
+        AlmanacKeeper(machine, old, Almanac([moved])).keep()
+        if is_upgrade:
+            machine.disk.delete("first-version", "first-version")
+            machine.disk.sync()
+    stage.strike("reboot", *new.names, for_s=60)
+    stage.run(6 * 3600)
+    latest = stage.ground_control.state.contacts.almanac
+    assert latest.versions[0].orbits == moved.orbits
+    assert {stage.world.machines[name].core.almanac.digest for name in names} == {latest.digest}
+    assert not stage.ground_control.state.behind

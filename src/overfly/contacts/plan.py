@@ -240,7 +240,7 @@ class ContactPlan:
         number = self.almanac.number_at(start_s)
         if number == FIRST_VERSION or self.as_of(FIRST_VERSION).around(node, peer, start_s, end_s):
             return FIRST_VERSION
-        for version in self.almanac.with_nodes:
+        for version in (*self.almanac.carried_over, *self.almanac.with_nodes):
             if version.number <= number and self.as_of(version.number).around(node, peer, start_s, end_s):
                 return version.number
         index = self.fleet.index

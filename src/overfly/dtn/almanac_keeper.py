@@ -1,6 +1,7 @@
 """Keeps a node's almanac on its disk, and knows since when the node has had each version of the fleet.
 
 Whatever cannot be read back is left out. Ground control sees the almanac's digest, and sends what is missing.
+The versions for an earlier fleet file end, but a satellite carries their orbits over, as ground control does.
 """
 
 import math
@@ -10,18 +11,22 @@ from functools import cached_property
 
 from overfly.model import codec
 from overfly.model.almanac import Almanac, FleetVersion, basis_of
+from overfly.model.carry_over import carried_over, orbit_digests
+from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import Unreadable
 from overfly.model.fleet import Fleet
 from overfly.model.messages import NewVersions
 from overfly.model.ports import Host
 
 _VERSIONS = "versions"
+_FIRST = "first-version"
+"""Has the basis and the orbits' digests of the fleet file for which the versions were kept."""
 
 
 class AlmanacKeeper:
     def __init__(self, host: Host, fleet: Fleet, almanac: Almanac) -> None:
         self._host, self._fleet, self._almanac = host, fleet, almanac
-        self._kept = Almanac()
+        self._kept, self._is_first_kept = Almanac(), False
         self._heard_s: dict[int, float] = {}
 
     def heard_s(self, number: int) -> float:
@@ -29,7 +34,7 @@ class AlmanacKeeper:
         return min((heard_s for kept, heard_s in self._heard_s.items() if kept >= number), default=math.inf)
 
     def load(self) -> None:
-        disk = self._host.disk
+        disk, carried = self._host.disk, self._carried_over()
         for key, label in list(disk.labels(_VERSIONS)):
             heard_s, checksum = codec.decode(label, tuple[float, int])
             with suppress(Unreadable):
@@ -40,8 +45,36 @@ class AlmanacKeeper:
                     self._note(int(key), heard_s)
                     continue
             disk.delete(_VERSIONS, key)
-        self._take(self._kept)
+        self._take(Almanac([carried]) if carried else self._kept)
         self.keep()
+        self._keep_first()
+
+    def _carried_over(self) -> FleetVersion | None:
+        """Return what is left of the versions on the disk, if they are for another fleet file."""
+        disk, name, former = self._host.disk, self._host.name, Almanac()
+        if self._fleet.is_station(name) or name in self._fleet.joined:
+            return None
+        label = disk.label(_FIRST, _FIRST)  # Earlier releases did not keep this.
+        basis, first = codec.decode(label, tuple[bytes, dict[str, int]]) if label else (None, {})
+        with suppress(Unreadable, *UNDECODABLE):
+            for key, label in list(disk.labels(_VERSIONS)):
+                data, (_, checksum) = disk.get(_VERSIONS, key) or b"", codec.decode(label, tuple[float, int])
+                if self._checksum(data) == checksum:
+                    return None
+                if basis is None or zlib.crc32(basis + data) == checksum:
+                    former.hear([codec.decode(data, FleetVersion)])
+        if not former.versions:
+            return None
+        # In doubt it keeps all. If the file's orbits hold after all, so do the contacts on which it is told that.
+        first = first or orbit_digests(self._fleet.first)
+        return carried_over(self._fleet, list(former.versions), first, {}, self._host.now())
+
+    def _keep_first(self) -> None:
+        if self._almanac.versions and not self._is_first_kept:
+            self._is_first_kept = True
+            self._host.disk.put(
+                _FIRST, _FIRST, codec.encode((self._basis, orbit_digests(self._fleet.first))), b""
+            )
 
     def _take(self, almanac: Almanac) -> None:
         """A node that has joined is launched with the version that has it, and never goes back before that."""
@@ -74,6 +107,7 @@ class AlmanacKeeper:
                 data = codec.encode(version)
                 label = codec.encode((self._heard_s[version.number], self._checksum(data)))
                 disk.put(_VERSIONS, _key(version.number), label, data)
+        self._keep_first()
         disk.sync()
         self._kept.set(almanac.versions)
 

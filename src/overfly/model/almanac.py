@@ -72,6 +72,8 @@ class FleetVersion(Extensible, frozen=True, dict=True):
     """If given, the blocks of the contact plan from this time on are only trimmed, until a later version fills them."""
     given_up: tuple[str, ...] = ()
     """The leaving nodes whose data an operator has given up. This too is filled in later, for ground control alone."""
+    is_carried_over: bool = False
+    """Whether it has the orbits from before a stop, which satellites know untold: see `carry_over.py`."""
 
     @classmethod
     def of(
@@ -207,6 +209,7 @@ class Almanac:
         self.numbers = (FIRST_VERSION, *(version.number for version in versions))
         self.digest, self.latest = self.digests[-1], self.numbers[-1]
         self.with_nodes = tuple(version for version in versions if version.nodes)
+        self.carried_over = tuple(version for version in versions[:1] if version.is_carried_over)
         self.settled_s = {v.number: v.settled_s for v in self.with_nodes if v.settled_s is not None}
         self.stamp = self.digest + len(self.settled_s)
         """What a node tells ground control of its almanac."""

@@ -127,15 +127,17 @@ class Herald:
     def _call(self, satellite: str) -> int:
         """Send a satellite what it lacks, and return about how many bytes that is."""
         state, known = self._state, self._state.behind[satellite]
-        word, way = self._word_after(known), self._known_way(satellite, known)
+        # A satellite knows the contacts of the orbits that a stop has carried over, unless it has lost its disk.
+        numbers = *(one.number for one in self._almanac.carried_over if one.number > known), known
+        ways = list(dict.fromkeys(filter(None, (self._known_way(satellite, number) for number in numbers))))
+        word, way = self._word_after(known), next(iter(ways), None)
         if satellite in self._due_s:
             self._overdue.add(satellite)
         answer_s = self._uplinks.router.awaited(satellite, way).answer_due_s
         self._due_s[satellite] = max(answer_s, state.now_s + state.fleet.policy.detection.probe_gap_s)
-        if way is None:
-            return 0
-        self._uplinks.send(satellite, word, way)
-        return sum(map(_size_bytes, word.versions))
+        for way in ways:
+            self._uplinks.send(satellite, word, way)
+        return len(ways) * sum(map(_size_bytes, word.versions))
 
     def _known_way(self, satellite: str, known: int) -> CommandRoute | None:
         """Return a route that ends on the first contact which word can reach, of those that version `known` has."""

@@ -6,7 +6,7 @@ none of those is left. So such a move waits for the satellite's next pass, unles
 
 import math
 
-from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.model.almanac import FleetVersion
 from overfly.model.new_orbits import MOST_AHEAD_S
 from overfly.model.timeouts import LEADER_WALL_S
@@ -16,7 +16,7 @@ _FAR_KM = 200
 """A satellite that moves less keeps most of each pass."""
 
 
-def told_s(state: FleetState, draft: FleetVersion) -> float:
+def told_s(state: FleetKeeper, draft: FleetVersion) -> float:
     """Return by when each satellite without crosslinks that `draft` moves far will have had a whole pass."""
     latest, told = state.contacts.almanac.fleet_at(state.fleet, draft.from_s), [0.0]
     for old in latest.satellites:
@@ -27,7 +27,7 @@ def told_s(state: FleetState, draft: FleetVersion) -> float:
     return max(told)
 
 
-def _end_of_next_pass_s(state: FleetState, satellite: str) -> float:
+def _end_of_next_pass_s(state: FleetKeeper, satellite: str) -> float:
     from_s, avoid = state.now_s + state.wall(LEADER_WALL_S), state.to_avoid()
     for one in state.contacts.of(satellite, from_s, state.now_s + MOST_AHEAD_S):
         is_denied = state.denied.cover(satellite, one.peer, one.start_s, one.end_s)

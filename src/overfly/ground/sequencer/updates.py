@@ -130,10 +130,12 @@ class Outlook(NamedTuple):
             version = replace(version, adds_until_s=float(until_s if is_far else 0))
         elif is_behind and version.from_s > soonest_s + _FULL_WITHIN_S:
             version = self.almanac.next_version(self.fleet, replace(draft, number=version.number), now_s)
-        return self._with(version)
+        return self._with(replace(version, is_carried_over=bool(waiting and waiting.is_carried_over)))
 
     def restated(self, start: Start, now_s: float, soonest_s: float) -> "Outlook":
-        """Return the outlook with a version for the `roster.restatement`, if one is needed."""
+        """Return the outlook with the orbits that are carried over, and then the `roster.restatement`, if any."""
+        if self.waiting and self.waiting.is_carried_over:
+            return self.published(now_s, soonest_s).restated(start, now_s, soonest_s)
         earlier, latest = self.almanac.with_nodes, self.almanac.roster(self.fleet, math.inf)
         changes = (one.nodes for one in earlier if one.nodes)
         if not (nodes := restatement(changes, latest, start.retired, is_after_stop=start.is_after_stop)):

@@ -14,11 +14,12 @@ from msgspec.structs import replace
 from overfly.ground.records.schema import LAST_FILE, VERSION, read_all
 from overfly.ground.sequencer.updates import Outlook
 from overfly.model import codec
-from overfly.model.almanac import Almanac, FleetVersion, basis_of, digest_of_orbit
+from overfly.model.almanac import Almanac, FleetVersion, basis_of
+from overfly.model.carry_over import carried_over, orbit_digests
 from overfly.model.fleet import Fleet
 from overfly.model.ports import Entry, Records
 from overfly.model.roster import RosterChange
-from overfly.model.timeline import pack, spliced
+from overfly.model.timeline import spliced
 from overfly.model.trail import AnyEntry
 
 _VERSIONS_PER_READ = 10
@@ -54,15 +55,15 @@ async def read_with_ended(
     outlook = outlook._replace(filed=_digests_in(values.get(_key_of(fleet, "filed"))))
     ended = {one.key: one.value for one in entries if _KEY.sub(r"\1/", one.key) != prefix_of(fleet)}
     stems = sorted({_KEY.sub(r"\1", key) for key in ended}, key=partial(_age_of, ended))
-    is_carried_over, retired = outlook.almanac.versions or outlook.waiting, set[str]()
+    has_own, retired = outlook.almanac.versions or outlook.waiting, set[str]()
     for stem in stems:
         versions, is_of_earlier_release = _versions_under(ended, stem), f"{stem}.first" not in ended
         left = {node for version in versions if version.nodes for node in version.nodes.leaving}
         # An earlier release let a stop bring a node back, so one that the file lists may have served ever since.
         retired |= left.difference(fleet.names if is_of_earlier_release else ())
-        if not (is_carried_over or (is_of_earlier_release and has_served_before)):
+        if not (has_own or (is_of_earlier_release and has_served_before)):
             files = _first_orbits(fleet, ended, stem, versions), _digests_in(ended.get(f"{stem}.filed"))
-            outlook = outlook._replace(waiting=_carried_over(fleet, versions, *files, now_s))
+            outlook = outlook._replace(waiting=carried_over(fleet, versions, *files, now_s))
     first_orbits = {key: values[key] for key in values.keys() & {_key_of(fleet, "first")}}
     return Recovered(outlook, list(ended), first_orbits, retired, values.get(LAST_FILE))
 
@@ -97,35 +98,11 @@ def _first_orbits(
         satellites=tuple(one for one in fleet.first.satellites if one.name not in joined),
         stations=tuple(one for one in fleet.first.stations if one.name not in joined),
     )
-    return _digests(old) if prefix_of(old) == f"{stem}/" else {}
+    return orbit_digests(old) if prefix_of(old) == f"{stem}/" else {}
 
 
 def _digests_in(record: bytes | None) -> dict[str, int]:
     return codec.decode(record, dict[str, int]) if record else {}
-
-
-def _digests(fleet: Fleet) -> dict[str, int]:
-    return {one.name: digest_of_orbit(pack(one)) for one in fleet.satellites}
-
-
-def _carried_over(
-    fleet: Fleet, versions: list[FleetVersion], first: dict[str, int], filed: dict[str, int], now_s: float
-) -> FleetVersion | None:
-    """Return the timelines of those satellites to which the new file gives an orbit that they have had before.
-
-    If the `first` orbits are not known, the file's elements are new only if their epoch is later than the update's.
-    """
-    almanac, in_files, timelines = Almanac(versions), {*first.items(), *filed.items()}, {}
-    had = {
-        (name, one.orbit) for version in versions for name, own in version.timelines().items() for one in own
-    }
-    for one in fleet.first.satellites:
-        is_old = not first and one.epoch <= almanac.elements_at(one, now_s).epoch
-        if is_old or (one.name, pack(one)) in had or (one.name, digest_of_orbit(pack(one))) in in_files:
-            timelines[one.name] = almanac.timeline(one, now_s)
-    draft = FleetVersion.of(0, 0, now_s, (), versions[-1].by if versions else "").with_timelines(timelines)
-    carried = Almanac().next_version(fleet, draft, now_s)
-    return carried if carried.satellites else None
 
 
 async def _outlook(records: Records, fleet: Fleet, versions: list[Entry]) -> Outlook:
@@ -173,7 +150,7 @@ def writes_for(before: Outlook, after: Outlook) -> tuple[dict[str, bytes], tuple
 
 def first_orbits_entry(outlook: Outlook) -> dict[str, bytes]:
     """Return the record by which a later fleet file is seen to have left a satellite's elements as they were."""
-    digests = _digests(outlook.almanac.roster(outlook.fleet))
+    digests = orbit_digests(outlook.almanac.roster(outlook.fleet))
     return {_key_of(outlook.fleet, "first"): codec.encode(digests)}
 
 

@@ -117,7 +117,7 @@ class Versions:
 
     def begin(self) -> None:
         """Ask the satellites what they know, since the leader before may not have reached them all."""
-        if (almanac := self._state.contacts.almanac).versions:
+        if (almanac := self._state.contacts.almanac).versions or self._ended:
             fresh = sum(self._state.now_s < version.at_s + NOTICE_S for version in almanac.versions)
             self._herald.announce(almanac.latest - fresh)
         self._publish_at(self._outlook.due_s)
@@ -146,10 +146,8 @@ class Versions:
                 await self._delete_ended()
 
     async def _delete_ended(self) -> None:
-        """The orbits that are carried over are written before any of the versions that had them is deleted."""
-        put, _ = writes_for(self._outlook._replace(waiting=None), self._outlook)
         for start in range(0, len(self._ended), _KEYS_PER_WRITE):
-            await self._writer.write(put, tuple(self._ended[start : start + _KEYS_PER_WRITE]))
+            await self._writer.write({}, tuple(self._ended[start : start + _KEYS_PER_WRITE]))
 
     def _needs_new_term(self, almanac: Almanac) -> bool:
         return almanac.roster(self._state.fleet).capabilities != self._state.fleet.capabilities

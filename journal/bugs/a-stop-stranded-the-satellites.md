@@ -6,7 +6,7 @@
 
 **Cause.** Ground control carried the orbits over into a new version. The satellites dropped what they had heard for the old file, and no contact of the new one was left on which to tell them.
 
-**Fix.** A satellite works out the same orbits from its own disk, with the same function. They are always the second version, and ground control sends word on that version's contacts too.
+**Fix.** A satellite works out the same orbits from its own disk, with the same function. They are always the second version, whose contacts ground control takes every satellite to know until it misses one.
 A satellite whose disk does not say what the old file's orbits were carries all over.
 
 Giving satellites the version through their hosts would have been simpler. But they may hear only through contacts.

@@ -7,6 +7,9 @@ message nor an old or empty disk needs a rule of its own, and a new leader only 
 A satellite does not point for a contact that was added in a version which it lacks. So the word ends its way on a
 contact that the satellite does know. One that misses an added contact may have lost its disk, and is taken to know
 only the first version until it is heard.
+
+A satellite has worked out its own version of the orbits that a stop has carried over. So it knows their contacts, but
+still lacks ground control's version.
 """
 
 import math
@@ -22,7 +25,7 @@ from overfly.ground.estimation.cancelled import REPORTED_S
 from overfly.ground.network import messages as msg
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.uplink import Uplinks
-from overfly.model.almanac import FIRST_VERSION, FleetVersion
+from overfly.model.almanac import FIRST_DIGEST, FIRST_VERSION, FleetVersion
 from overfly.model.messages import MissedContact, NewVersions, Telemetry
 from overfly.model.plan import CommandRoute, Hop
 from overfly.model.ports import Clock, sleep
@@ -74,7 +77,8 @@ class Herald:
             self._state.behind.pop(telemetry.node, None)
             self._overdue.discard(telemetry.node)
         elif telemetry.at_s >= self._state.detector.heard_s(telemetry.node):
-            self._note_behind(telemetry.node, self._almanac.number_by(telemetry.almanac))
+            own = (one.number for one in self._almanac.carried_over if telemetry.almanac != FIRST_DIGEST)
+            self._note_behind(telemetry.node, max([self._almanac.number_by(telemetry.almanac), *own]))
 
     def _note_emptiness(self, node: str, at_s: float, *, is_drained: bool) -> None:
         if node in self._state.fleet.leaving:
@@ -127,17 +131,16 @@ class Herald:
     def _call(self, satellite: str) -> int:
         """Send a satellite what it lacks, and return about how many bytes that is."""
         state, known = self._state, self._state.behind[satellite]
-        # A satellite knows the contacts of the orbits that a stop has carried over, unless it has lost its disk.
-        numbers = *(one.number for one in self._almanac.carried_over if one.number > known), known
-        ways = list(dict.fromkeys(filter(None, (self._known_way(satellite, number) for number in numbers))))
-        word, way = self._word_after(known), next(iter(ways), None)
+        held = next((one.follows for one in self._almanac.carried_over if one.number == known), known)
+        word, way = self._word_after(held), self._known_way(satellite, known)
         if satellite in self._due_s:
             self._overdue.add(satellite)
         answer_s = self._uplinks.router.awaited(satellite, way).answer_due_s
         self._due_s[satellite] = max(answer_s, state.now_s + state.fleet.policy.detection.probe_gap_s)
-        for way in ways:
-            self._uplinks.send(satellite, word, way)
-        return len(ways) * sum(map(_size_bytes, word.versions))
+        if way is None:
+            return 0
+        self._uplinks.send(satellite, word, way)
+        return sum(map(_size_bytes, word.versions))
 
     def _known_way(self, satellite: str, known: int) -> CommandRoute | None:
         """Return a route that ends on the first contact which word can reach, of those that version `known` has."""

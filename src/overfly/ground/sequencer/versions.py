@@ -118,7 +118,8 @@ class Versions:
     def begin(self) -> None:
         """Ask the satellites what they know, since the leader before may not have reached them all."""
         if (almanac := self._state.contacts.almanac).versions or self._ended:
-            fresh = sum(self._state.now_s < version.at_s + NOTICE_S for version in almanac.versions)
+            told = almanac.versions[len(almanac.carried_over) :]
+            fresh = sum(self._state.now_s < version.at_s + NOTICE_S for version in told)
             self._herald.announce(almanac.latest - fresh)
         self._publish_at(self._outlook.due_s)
         self._state.term.spawn(self._settle_all)

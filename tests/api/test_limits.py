@@ -10,7 +10,7 @@ import uvloop
 from starlette.responses import Response, StreamingResponse
 from starlette.types import ASGIApp, Receive, Scope, Send
 
-from overfly.api import limits, make_front, serve, server
+from overfly.api import haste, limits, make_front, serve, server
 from overfly.api.limits import ALLOWANCES
 from overfly.model.principal import Principal
 from overfly.runtime.layout import LOOPBACK
@@ -258,5 +258,23 @@ def test_links_are_for_the_scheme_by_which_a_proxy_was_called(headers: dict[str,
     async def scenario(site: Site, session: aiohttp.ClientSession) -> None:
         async with session.get(f"{site.url}/stac", headers=await site.analyst("ada") | headers):
             assert site.asked[-1]["scheme"] == scheme
+
+    with_site(scenario)
+
+
+@pytest.mark.parametrize("code", [401, 503])
+def test_a_client_that_keeps_being_turned_away_is_kept_waiting_and_no_other_is(
+    monkeypatch: pytest.MonkeyPatch, code: int
+) -> None:
+    for name, value in (("PROMPT_PER_S", 1e-6), ("PROMPT_BURST", 4.5), ("HELD_WALL_S", 1e6)):
+        monkeypatch.setattr(haste, name, value)
+
+    async def scenario(site: Site, session: aiohttp.ClientSession) -> None:
+        url, site.respond = f"{site.url}/v1/jobs", Response(None, 503, {"Retry-After": "1"})
+        hasty, modest = await site.analyst("hasty") if code == 503 else {}, await site.analyst("modest")
+        flood = [asyncio.create_task(code_of(session, url, hasty)) for _ in range(20)]
+        await until(lambda: sum(call.done() for call in flood) >= 5)
+        assert [await code_of(session, url, modest) for _ in range(5)] == 5 * [503]
+        assert [call.result() for call in flood if not call.cancel()] == 5 * [code]
 
     with_site(scenario)

@@ -21,6 +21,7 @@ from overfly.api.changes import change_routes
 from overfly.api.confirmations import with_confirmations
 from overfly.api.cursors import Cursors
 from overfly.api.description import described_app
+from overfly.api.haste import with_haste_curbed
 from overfly.api.jobs import job_routes
 from overfly.api.limits import replaying, with_limits
 from overfly.api.links import link_routes, with_links
@@ -54,7 +55,7 @@ def make_front(
     paced = with_pacing(guard_again(_without_stray_input(changes), tokens, reject))
     limited = Batches(with_confirmations(with_limits(paced)), paced, now)
     public = with_links(public_pages(site), with_limits(site), tokens)
-    return guard(with_statuses(limited, records, archived), public, tokens, reject)
+    return with_haste_curbed(guard(with_statuses(limited, records, archived), public, tokens, reject))
 
 
 def _without_stray_input(site: ASGIApp) -> ASGIApp:

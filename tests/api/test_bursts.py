@@ -13,6 +13,7 @@ from overfly.client import Client
 from overfly.ground.network.calls import BUSY
 from overfly.ground.network.first_try import ThisTry
 from overfly.ground.network.tickets import IsWaiting
+from overfly.ground.network.turned_away import mark_of
 from overfly.model.confirming import HEADER, WAITED, confirming
 from overfly.model.errors import NoAnswer
 from overfly.model.future import Future, spawn
@@ -117,6 +118,23 @@ def test_a_crowd_is_asked_back_ever_later_but_an_urgent_job_is_not(monkeypatch: 
         assert [await wait_s("routine") for _ in range(13)] == [1, *range(1, 11), 10, 10]
         assert await wait_s("urgent") == 1
 
+    with_api(scenario)
+
+
+def test_the_site_is_told_once_of_the_jobs_that_were_turned_away(monkeypatch: pytest.MonkeyPatch) -> None:
+    turns = iter([False, True, True])
+
+    async def take_turn(*_: object, is_urgent: bool) -> bool:
+        return next(turns)
+
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        tries = submitting(service, BUSY, BUSY)
+        for key in "abc":
+            async with session.post(f"{url}/v1/jobs", json={"key": key}) as response:
+                assert response.status == 503
+        assert [list(one.turned_away) for one in tries] == [[mark_of("", "a")], []]
+
+    monkeypatch.setattr(pacing._Lane, "take_turn", take_turn)
     with_api(scenario)
 
 

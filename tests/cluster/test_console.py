@@ -52,6 +52,17 @@ def command(data: Path, *words: str) -> subprocess.CompletedProcess[str]:
     return subprocess.run(line, capture_output=True, text=True, check=False)
 
 
+def test_over_plain_http_the_tab_sends_its_token_once_and_keeps_it_nowhere(fleet: Up, page: Page) -> None:
+    sent: list[str] = []
+    page.on("request", lambda request: sent.append(request.headers.get("authorization", "")))
+    sign_in(page, fleet.token)
+    for _ in range(2):
+        expect(page.locator("#age")).to_contain_text("live")
+        assert fleet.token not in page.evaluate("JSON.stringify([sessionStorage, localStorage])")
+        page.reload()
+    assert sum(fleet.token in header for header in sent) == 1
+
+
 def test_an_operator_follows_a_job_and_a_failure(fleet: Up, data: Path, page: Page) -> None:
     sign_in(page, "guess")
     expect(page.get_by_role("alert")).to_contain_text("no such token")
@@ -95,6 +106,9 @@ def test_a_pause_in_admission_shows_until_it_ends(fleet: Up, data: Path, page: P
         try:
             expect(page.locator("#age.warn")).to_have_text("admission is paused")
             expect(page.locator("#warnings")).to_contain_text(KEY)
+            analyst = {"Authorization": f"Bearer {operator.add_token(Principal('pat', 'analyst'))}"}
+            url = f"{fleet.urls[-1]}/v1/fleet"
+            eventually(lambda: fleet.http.get(url, headers=analyst).json().get("refusing") == "paused")
         finally:
             operator.resume_admission()
     expect(page.locator("#age.good")).to_be_visible()

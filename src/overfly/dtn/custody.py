@@ -258,7 +258,11 @@ class Custody:
         if source_route.is_pressing and not (held and is_new):
             self._host.log("spare_declined", job=piece.output.job, sender=peer)
         if held is None:
-            self._links.transmit(peer, CustodySignal(refused=(data_bundle.sequence,)))
+            untaken = (data_bundle.sequence,)
+            signal = (
+                CustodySignal(again=untaken) if self._store.awaits(piece) else CustodySignal(refused=untaken)
+            )
+            self._links.transmit(peer, signal)
             return
         self._links.transmit(peer, CustodySignal(accepted=(data_bundle.sequence,)))
         if detour:
@@ -296,6 +300,7 @@ class Custody:
         for transit in self._answered(peer, signal.accepted):
             self._refusing -= {peer} if transit.source_route.spare else set()
             self._confirm(transit, peer)
+        self.forward(self._answered(peer, signal.again))
         if signal.refused:
             intact = [t for t in self._answered(peer, signal.refused) if self._is_intact(t)]
             if any(transit.source_route.spare for transit in intact):

@@ -150,7 +150,7 @@ class SiteCore(StationCore):
             await self.host.records.get(HEAD)
         except Unavailable:
             return "this site has not caught up with the job records"
-        if not self.scrubber.has_share:
+        if not await self.scrubber.has_share_now():
             return "this site is checking or fetching its share of the archive and of the products"
         return None
 
@@ -218,6 +218,7 @@ class SiteCore(StationCore):
             is_behind=self.leader.state.is_overloaded,
             renews=self._election.renewed_term,
             full_disks=self.leader.sequencer.admissions.full_disks(),
+            is_paused=self.leader.sequencer.admissions.pause is not None,
             undecided_s=self.leader.sequencer.shards.undecided_s,
             seats=tuple(owner.seat for owner in self.leader.sequencer.shards),
             taken_s=self.leader.sequencer.shards.taken_s - max(self.membership.unread()),

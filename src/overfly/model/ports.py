@@ -16,6 +16,7 @@ from overfly.model.cloud_forecast import CloudForecast
 from overfly.model.codec import Extensible, Message
 from overfly.model.contact import Contact
 from overfly.model.errors import OverflyError
+from overfly.model.file_description import FileDescription, WorldDescription
 from overfly.model.fleet import OpCost
 from overfly.model.future import Future
 from overfly.model.plan import Output, PlanRequest, Proposal, Reservations
@@ -179,6 +180,8 @@ class MakerKeys(Struct, frozen=True):
     """Its own private key."""
     ground_key: bytes
     """The public key of ground control's warrants."""
+    endorsed: frozenset[bytes] = frozenset()
+    """The hashes of what still holds though the token that signed it has been replaced: see `launch/endorsing.py`."""
 
 
 class NamedClock(NodeClock, Protocol):
@@ -288,6 +291,10 @@ def first_page(entries: Iterable[Entry]) -> list[Entry]:
     return page
 
 
+Prefixes = str | tuple[str, ...]
+"""How some keys begin. Of several prefixes, none begins with another."""
+
+
 class Records(Protocol):
     """The replicated store. Calls are linearizable, and fail with `Unavailable` after a bounded time."""
 
@@ -296,7 +303,7 @@ class Records(Protocol):
     def get_many(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
         """Return the entry for each of `keys`, or None where there is none, all from one consistent snapshot."""
 
-    def changed(self, prefix: str, since: int) -> Future[list[Entry]]:
+    def changed(self, prefix: Prefixes, since: int) -> Future[list[Entry]]:
         """Return the entries under `prefix` that were written after revision `since`, from one consistent snapshot."""
 
     def scan(self, prefix: str, after: str = "", limit: int = 500) -> Future[list[Entry]]:
@@ -506,7 +513,7 @@ class SatelliteHost(WorkerHost, Protocol):
 
 
 STALE_S = 30.0
-"""A piece from another station may take so long to be read, and as long again to be durable. `stale_s` may be more."""
+"""A piece from another station may take so long to be read. `stale_s` may be more."""
 
 
 class StationHost(WorkerHost, Protocol):
@@ -602,6 +609,14 @@ class SiteHost(StationHost, Protocol):
     def publisher(self) -> Publisher: ...
 
     @property
+    def fleet_file(self) -> FileDescription | None:
+        """The file that the host was started with. A run has none, since it is never started again."""
+
+    @property
+    def unrecorded_world(self) -> WorldDescription:
+        """The world that the host ran in before the records kept one. It is empty if the host knows of none."""
+
+    @property
     def shards(self) -> ShardProcesses: ...
 
     @property
@@ -616,4 +631,4 @@ class SiteHost(StationHost, Protocol):
 
     @property
     def sealing_key(self) -> bytes:
-        """The key of seals and warrants. Only control sites have it, and unlike `signing_key` it is never renewed."""
+        """The key of seals and warrants. Only control sites have it, and it changes only with the first token."""

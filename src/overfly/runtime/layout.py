@@ -14,6 +14,7 @@ from msgspec import Struct
 from overfly.model.almanac import FleetVersion
 from overfly.model.codec import Extensible
 from overfly.model.errors import InputError, OverflyError
+from overfly.model.file_description import FileDescription, WorldDescription
 from overfly.model.fleet import Fleet, Place
 from overfly.model.variation import EXACT, Variation
 from overfly.runs.events import EventLog
@@ -154,8 +155,10 @@ class Deployment(Struct, frozen=True):
     """Whether the fleet has several hosts. They may share an address, so the layout does not tell."""
     owner: Owner | None = None
     """The cluster whose folders the control sites have. A fleet of `overfly up` has none."""
-    founding_token: str | None = None
-    """The token that the fleet began with, if `token` has replaced it. It then opens nothing, and is only `secret`."""
+    session_key: bytes = b""
+    """The key of the tickets of sessions, which outlasts each run of `overfly up` and each first token."""
+    endorsed: frozenset[bytes] = frozenset()
+    """As in `MakerKeys`."""
     fleet_id: str = ""
     """What the control sites' folders and the backups name, so that a restore can tell another fleet's folder."""
     restored_s: float | None = None
@@ -168,6 +171,9 @@ class Deployment(Struct, frozen=True):
     """The name in this host's certificate, if it has no nodes and only plans."""
     places: Mapping[str, Place] | None = None
     """In a cluster, where the cluster file has the nodes that join."""
+    fleet_file: FileDescription | None = None
+    unrecorded_world: WorldDescription = {}
+    """These two are as in `SiteHost`."""
 
     def __post_init__(self) -> None:
         for node, host in () if self.tls else self.layout.hosts.items():
@@ -181,8 +187,8 @@ class Deployment(Struct, frozen=True):
 
     @property
     def secret(self) -> bytes:
-        """What the control sites derive their keys from. It outlasts a change of the token, as their seals must."""
-        return (self.founding_token or self.token).encode()
+        """What the control sites derive their keys from."""
+        return self.token.encode()
 
     def listen_for_clients(self, site: str) -> socket.socket:
         """Open a site's API port. Outside a cluster it shares that with the launcher's reservation: see `_hold`."""

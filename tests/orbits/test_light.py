@@ -1,0 +1,41 @@
+"""When a job that asks for daylight starts."""
+
+import random
+from datetime import UTC, datetime, timedelta
+
+import pytest
+
+from overfly.model.job import Job, Step
+from overfly.model.job_format import MAX_NOT_BEFORE_S
+from overfly.orbits.light import allowed_spans, start_of
+
+DAY_S = 86_400
+
+
+def job_of(capture: Step) -> Job:
+    return Job("a", (capture, Step("out", "downlink", ("cap",))), start="when_possible")
+
+
+def test_a_job_that_is_submitted_in_the_dark_starts_when_a_search_of_every_minute_finds_daylight() -> None:
+    draw, days_off = random.Random(1), 0
+    for _ in range(600):
+        epoch = datetime(2027, 1, 4, tzinfo=UTC) + timedelta(days=draw.uniform(0, 365))
+        lat, lon, least_deg = draw.uniform(-90, 90), draw.uniform(-180, 180), draw.uniform(0, 70)
+        capture = Step("cap", "capture", size_mb=1, lat=lat, lon=lon, min_sun_elevation_deg=least_deg)
+        spans = allowed_spans(capture, epoch, 0, MAX_NOT_BEFORE_S)
+        if not len(spans) or spans[0, 0] > 0:
+            dawn_s = spans[0, 0] if len(spans) else 0
+            assert start_of(job_of(capture), epoch, 0) == pytest.approx(dawn_s, abs=1)
+            days_off += dawn_s > 2 * DAY_S
+    assert days_off > 10
+
+
+def test_a_job_starts_at_its_next_daylight_though_that_is_days_off() -> None:
+    winter = datetime(2027, 1, 4, tzinfo=UTC)
+    capture = Step("cap", "capture", size_mb=1, lat=58.2, lon=12, min_sun_elevation_deg=10)
+    dawn_s = allowed_spans(capture, winter, 0, 20 * DAY_S)[0, 0]
+    assert dawn_s > 3 * DAY_S
+    start_s = start_of(
+        Job("a", (capture, Step("out", "downlink", ("cap",))), start="when_possible"), winter, 0
+    )
+    assert abs(start_s - dawn_s) < 60

@@ -292,7 +292,7 @@ class Unit:
             if self._slow or execution.stalled or not execution.may_push:
                 for task in execution.tasks:
                     self._work.held_up(task)
-            now_s = self._host.now()
+            now_s, lag_s = self._host.now(), self._lag_s
             ending = Countdown(
                 self._host, 0, now_s if step and step.overran.done else min(now_s, execution.end_s)
             )
@@ -300,7 +300,7 @@ class Unit:
                 finish()
             else:
                 self._await_plug_in(execution, step.plug_in, finish)
-            self._note_lag(execution, self._lag_s + ending.worked_s, execution.task.end_s)
+            self._note_lag(execution, lag_s + ending.worked_s, execution.task.end_s)
             self.advance()
             if self._order.is_behind(execution.task.output):
                 self._report_if_missing(execution.task, self._host.now())
@@ -319,7 +319,8 @@ class Unit:
         """Log an overrun once delays, which may each be too short for one, can cost a task its slot."""
         self._lag_s = lag_s = min(lag_s, max(0, self._host.now() - due_s))
         if lag_s > ON_TIME_S / 2:
-            jobs = sorted({task.output.job for task in execution.tasks})
+            tasks = (*execution.tasks, *(self.running or execution).tasks)
+            jobs = sorted({task.output.job for task in tasks})
             log_overrun(self._host.log, self._host.name, lag_s, jobs, "tasks")
 
     def _overran(self, execution: Execution | None) -> None:

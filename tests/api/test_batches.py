@@ -225,6 +225,19 @@ def test_the_client_sends_again_only_what_has_no_answer(monkeypatch: Patch) -> N
     with_api(scenario)
 
 
+def test_a_job_that_is_larger_than_a_whole_batch_harms_no_other() -> None:
+    async def scenario(service: EchoService, _: aiohttp.ClientSession, url: str) -> None:
+        Admitting(service)
+        first, last = jobs(2)
+        with Client([url], "secret", retry_for_s=600) as client:
+            answers = await asyncio.to_thread(
+                list, client.submit_all([first, {"pad": "x" * (17 << 20)}, last])
+            )
+        assert sorted((it.line, it.code) for it in answers) == [(1, 201), (2, 413), (3, 201)]
+
+    with_api(scenario)
+
+
 @pytest.mark.parametrize(
     "text", [lines(jobs(3)), json.dumps(jobs(3), indent=2).encode()], ids=["lines", "list"]
 )

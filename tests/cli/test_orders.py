@@ -1,5 +1,6 @@
 """The ordering commands and the client under them, against scripted sites on real sockets."""
 
+import errno
 import hashlib
 import json
 import math
@@ -7,6 +8,7 @@ import socket
 import threading
 from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
 from types import SimpleNamespace
 from urllib.parse import unquote
 
@@ -512,3 +514,24 @@ def test_init_writes_a_fleet_and_an_area_and_overwrites_neither(tmp_path):
     assert (tmp_path / "fleet.toml").read_text() == (EXAMPLES / "tutorial.toml").read_text()
     (tmp_path / "fleet.toml").unlink()
     assert overfly("init", tmp_path).exit_code == 2 and not (tmp_path / "fleet.toml").exists()
+
+
+def test_a_download_whose_disk_has_filled_can_be_repeated(site, tmp_path, monkeypatch):
+    def fill_up(path, data):
+        with path.open("wb") as file:
+            if data != b"picture":
+                raise OSError(errno.ENOSPC, "No space left on device")
+            file.write(data)
+
+    site.script += [DELIVERED, (200, b"pixels"), *EXTRAS, DELIVERED, *EXTRAS]
+    with monkeypatch.context() as full:
+        full.setattr(Path, "write_bytes", fill_up)
+        full.setattr(Path, "write_text", fill_up)
+        assert "No space left" in overfly("download", "k", "--out", tmp_path / "k.tif").stderr
+    assert overfly("download", "k", "--out", tmp_path / "k.tif").exit_code == 0
+    assert json.loads((tmp_path / "k.json").read_text())["assets"]["product"]["href"] == "./k.tif"
+
+
+def test_explain_passes_on_what_the_site_says_of_an_unknown_key(site):
+    site.script += [(404, {"reason": "no such job; for an order in parts, see `overfly orders`"})]
+    assert "see `overfly orders`" in overfly("explain", "parts").stderr

@@ -42,11 +42,11 @@ def explain(
                 explanation = explain_history(client.history(key))
             except Gone:
                 raise
-            except NotFound:
+            except NotFound as error:
                 refusal = explain_refusal(address.data, key) if address.data and not address.urls else None
                 if refusal is None:
                     raise NotFound(
-                        f"no job {key!r} was ever admitted. If it was refused, the reason is only in overfly.log "
+                        f"{error}. If it was refused, the reason is only in overfly.log "
                         "in the fleet's --data folder; or order it again with --dry-run, to see what is short now"
                     ) from None
                 explanation = refusal

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from overfly.client.connection import Connection, whole_parts
 from overfly.model.batch import (
+    BATCH_BYTES,
     BATCHES,
     CONFIRMATIONS,
     JSON_LINES,
@@ -34,7 +35,8 @@ class BatchCalls(Connection):
         Urgent jobs go first. A job that is refused or invalid raises nothing, and its answer has an `error`. If a site
         fails, the jobs that have no answer go to the next. Jobs are submitted only while the answers are being taken.
         """
-        lines = ((number, json.dumps(job).encode()) for number, job in enumerate(jobs, 1))
+        # A line that is cut here is far too long for a job still, and gets its own answer for that.
+        lines = ((number, json.dumps(job).encode()[:BATCH_BYTES]) for number, job in enumerate(jobs, 1))
         unanswered = dict(sorted(lines, key=lambda line: not JobHead.of(line[1]).is_urgent))
         answered_s = first_s = time.monotonic()
         while unanswered:

@@ -99,11 +99,11 @@ class ProductCalls(JobCalls):
             with fetched.open("rb") as product:
                 files = files_for(key, to, product_type(product.read(1)))
             fetched.replace(files.product)
-        files.quicklook.write_bytes(self._read_product(key, "quicklook").content)
+        _write_whole(files.quicklook, self._read_product(key, "quicklook").content)
         item = self._read_product(key, "stac").json()
         for name, file in (("product", files.product), ("quicklook", files.quicklook)):
             item["assets"][name]["href"] = f"./{quote(file.name)}"
-        files.stac.write_text(json.dumps(item, indent=2) + "\n")
+        _write_whole(files.stac, json.dumps(item, indent=2).encode() + b"\n")
         return files
 
     def since(self, earlier: datetime | str, terms: Terms = DEFAULT_TERMS) -> Terms:
@@ -212,6 +212,12 @@ def _own_part(path: Path, sha256: str) -> Iterator[Path]:
                 if _is_at(file.fileno(), part) and (number or not _size(part)):
                     part.unlink()
             return
+
+
+def _write_whole(path: Path, data: bytes) -> None:
+    with _own_part(path, hashlib.sha256(data).hexdigest()) as part:
+        part.write_bytes(data)
+        part.replace(path)
 
 
 def _is_at(descriptor: int, path: Path) -> bool:

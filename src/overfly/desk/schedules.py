@@ -21,6 +21,8 @@ def first_period(schedule: str, starts: datetime, time: datetime, *, may_have_be
     if _TOO_OFTEN.search(schedule):
         raise InputError("schedule: may recur once an hour at most")
     try:
+        if schedule == "FREQ=MONTHLY":  # By the RFC, a month that lacks the day of `starts` would be skipped.
+            schedule += f";BYMONTHDAY={starts.astimezone(UTC).day},-1;BYSETPOS=1"
         periods = _periods(iter(rrulestr(schedule, dtstart=starts.astimezone(UTC))))
         return next((it for it in periods if (it.closes if may_have_begun else it.opens) > time), None)
     except (ValueError, TypeError, IndexError, OverflowError) as error:

@@ -4,10 +4,10 @@
 
 **How it showed.** For the key of an order in parts, it advised ordering again.
 
-**Cause.** It replaced the site's answer, which points to `overfly orders`, with words of its own.
+**Cause.** It asked only for a job of that key.
 
-**Fix.** It passes the site's answer on.
+**Fix.** It also asks for an order, and names a job of that.
 
-**Test.** `test_explain_passes_on_what_the_site_says_of_an_unknown_key`.
+**Test.** `test_explain_knows_an_order_from_a_job_that_was_never_admitted`.
 
 **Cost.** None.

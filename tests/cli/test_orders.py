@@ -24,7 +24,9 @@ from overfly.model.errors import InputError, NoAnswer, NotRunning
 from overfly.model.history import JobHistory, PlacedStep
 from overfly.model.incident import Failure, Incident, Incidents
 from overfly.model.job import Delivery, Earlier, JobRecord, Quote
+from overfly.model.job_format import GEOTIFF
 from overfly.model.listing import Query
+from overfly.model.own_files import PRODUCT_SIGNS
 from overfly.model.performance import Comparison
 from overfly.orders.areas import Tile
 from overfly.orders.order import Order, Part
@@ -346,7 +348,7 @@ def test_a_refusal_is_explained_from_the_log_of_a_fleet_that_is_up(site, tmp_pat
         log.append("refused", {"job": key, "priority": "routine", "reason": reason})
     with (tmp_path / OPERATOR_LOG).open("a") as torn:
         torn.write('{"event":"refused","job":"k","rea')
-    site.script += [(404, {"reason": "never admitted"})] * 2
+    site.script += [(404, {"reason": "never admitted"})] * 3
     assert overfly("explain", "k").stdout.startswith("k was refused: no processor. Nothing was reserved")
     assert overfly("explain", "unheard of").exit_code == 4
 
@@ -524,6 +526,7 @@ def test_a_download_whose_disk_has_filled_can_be_repeated(site, tmp_path, monkey
             file.write(data)
 
     site.script += [DELIVERED, (200, b"pixels"), *EXTRAS, DELIVERED, *EXTRAS]
+    monkeypatch.setitem(PRODUCT_SIGNS, GEOTIFF, b"pixels")
     with monkeypatch.context() as full:
         full.setattr(Path, "write_bytes", fill_up)
         full.setattr(Path, "write_text", fill_up)
@@ -532,6 +535,9 @@ def test_a_download_whose_disk_has_filled_can_be_repeated(site, tmp_path, monkey
     assert json.loads((tmp_path / "k.json").read_text())["assets"]["product"]["href"] == "./k.tif"
 
 
-def test_explain_passes_on_what_the_site_says_of_an_unknown_key(site):
-    site.script += [(404, {"reason": "no such job; for an order in parts, see `overfly orders`"})]
-    assert "see `overfly orders`" in overfly("explain", "parts").stderr
+def test_explain_knows_an_order_from_a_job_that_was_never_admitted(site):
+    now, parts = datetime(2027, 1, 4, tzinfo=UTC), (Part("port.1", "delivered", (0, 0, 1, 1), 1),)
+    order = Order("port", "delivered", "ada", "mosaic", Terms(), "", now, now, parts)
+    site.script += [(404, {"reason": "no such job"}), (200, msgspec.to_builtins(order))]
+    said = overfly("explain", "port").stderr
+    assert "is delivered" in said and "'port.1'" in said and "refused" not in said

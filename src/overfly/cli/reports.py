@@ -1,7 +1,7 @@
 """The `explain` and `report` commands, which describe what happened to one job, in a fleet and in whole runs."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
@@ -15,6 +15,9 @@ from overfly.model.latency import DEFAULT_SPAN_S
 from overfly.model.own_files import is_foreign
 
 _REPORT = Path("report.html")
+
+if TYPE_CHECKING:
+    from overfly.client import Client
 
 
 def explain(
@@ -42,17 +45,28 @@ def explain(
                 explanation = explain_history(client.history(key))
             except Gone:
                 raise
-            except NotFound as error:
+            except NotFound:
                 refusal = explain_refusal(address.data, key) if address.data and not address.urls else None
                 if refusal is None:
-                    raise NotFound(
-                        f"{error}. If it was refused, the reason is only in overfly.log "
-                        "in the fleet's --data folder; or order it again with --dry-run, to see what is short now"
-                    ) from None
+                    raise NotFound(_why_no_job(client, key)) from None
                 explanation = refusal
     else:
         raise InputError("say where to look: --record DIR for a run, or --data DIR as given to `overfly up`")
     show(explanation, render(explanation, in_full=full), as_json)
+
+
+def _why_no_job(client: "Client", key: str) -> str:
+    try:
+        order = client.order_status(key)
+    except (NotFound, InputError):
+        return (
+            f"no job {key!r} was ever admitted. If it was refused, the reason is only in overfly.log "
+            "in the fleet's --data folder; or order it again with --dry-run, to see what is short now"
+        )
+    return (
+        f"{key!r} is no job, but an order in parts that is {order.status}. Explain one of its jobs, such as "
+        f"{order.parts[0].job!r}; `overfly orders` lists them"
+    )
 
 
 def report(

@@ -66,4 +66,3 @@ and the shards here take 52. The rest has not been profiled. One guess is that e
 - Shards were children of the leading site, and ended with its term, until they were [spread over the sites](shards-at-several-sites.md).
 - A site still holds each live job twice, in the sequencer and in its shard.
 - Working out a timetable for a review is 38% of the controllers' time under the profiler.
-- A crosslink may be cancelled to save energy while an unsaved change has freed it. If that change is taken back, its job needs a repair.

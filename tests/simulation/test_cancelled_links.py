@@ -3,7 +3,13 @@
 import csv
 from pathlib import Path
 
+import pytest
+from msgspec.structs import replace
+
 from overfly.model.contact import BrokenContact
+from overfly.model.plan import PlanChange, Reservations
+from overfly.resources import timelines as tl
+from overfly.resources.kinds import TRANSMITTER
 from overfly.runs.record import CONTACTS, UNANSWERED
 from tests.simulation.stage import Stage, chain
 from tests.swarm.trial import Event
@@ -81,3 +87,27 @@ def test_the_next_leader_keeps_off_it_too(tmp_path: Path) -> None:
     assert stage.leader() != first
     ends = sorted((cancelled["node"], cancelled["peer"]))
     assert BrokenContact(*ends, cancelled["end_s"]) in stage.ground_control.state.cancelled.ahead(stage.now_s)
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_a_link_that_a_change_has_freed_is_cancelled_only_once_that_is_saved(
+    tmp_path: Path, is_saved: bool
+) -> None:
+    alone, _ = staged(tmp_path / "first")
+    alone.run(2000)
+    cancelled = alone.all("link_cancelled")[-1]
+    link = {name: cancelled[name] for name in ("node", "peer", "start_s")}
+    stage = Stage(tmp_path / "again", chain(), chain("b"), shape="flight", gap_s=3000, policy=POLICY)
+    stage.until("booked")
+    committer, fleet = stage.ground_control.sequencer.committer, stage.world.fleet
+    first = committer.ledger.resources.first[TRANSMITTER, fleet.index[link["node"]]]
+    start_s = int(link["start_s"])
+    rows = [
+        tl.Row(first + lane, start_s + 5, start_s + 10, 0, tl.HOLD, 0) for lane in range(fleet.most_terminals)
+    ]
+    committer.release([committer.ledger.pack("other", tl.to_array(rows))])
+    committer.force(PlanChange(replace(stage.plan("a"), job="other", reservations=Reservations("other"))))
+    if is_saved:
+        committer.note_saved(["other"])
+    stage.run(link["start_s"] - stage.now_s)
+    assert bool(stage.all("link_cancelled", **link)) == is_saved

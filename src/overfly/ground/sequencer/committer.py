@@ -82,12 +82,19 @@ class Committer:
 
     def free_mb(self, satellite: str, from_s: float) -> float:
         """Return how much of a store stays free from `from_s` on, whichever of the unsaved changes are taken back."""
-        ledger = self.ledger
-        replaced = [
-            ledger.unpack(old) for key, jobs in self.unsaved.items() if (old := jobs[key].reservations).packed
-        ]
-        with ledger.supposing([ledger.pack("", np.concatenate(replaced))] if replaced else []):
+        ledger, replaced = self.ledger, self._replaced_rows()
+        with ledger.supposing([ledger.pack("", replaced)] if len(replaced) else []):
             return ledger.free_mb(satellite, from_s)
+
+    def may_take_back(self, resources: Sequence[int], start_s: int, end_s: int) -> bool:
+        """Return whether an unsaved change has replaced a reservation of one of `resources` within that time."""
+        rows = self._replaced_rows()
+        rows = rows[(rows[:, tl.START] < end_s) & (start_s < rows[:, tl.END])]
+        return bool(np.isin(rows[:, tl.RESOURCE], resources).any())
+
+    def _replaced_rows(self) -> tl.Rows:
+        replaced = [old for key, jobs in self.unsaved.items() if (old := jobs[key].reservations).packed]
+        return np.concatenate(list(map(self.ledger.unpack, replaced))) if replaced else tl.to_array([])
 
     def is_current(self, plan: Plan) -> bool:
         return self._revisions.get(plan.job) == plan.revision
@@ -99,11 +106,9 @@ class Committer:
         """
         if self._overfills_unsaved(change):
             return True
-        ledger = self.ledger
-        replaced = [old for key, jobs in self.unsaved.items() if (old := jobs[key].reservations).packed]
-        if not replaced:
+        if not len(old_rows := self._replaced_rows()):
             return False
-        old_rows, rows = (np.concatenate(list(map(ledger.unpack, some))) for some in (replaced, change))
+        ledger, rows = self.ledger, np.concatenate(list(map(self.ledger.unpack, change)))
         if self.flight.limits.memory_s:
             nodes = (ledger.resources.node[some[:, tl.RESOURCE]] for some in (old_rows, rows))
             if (np.intersect1d(*nodes) < self._satellites).any():

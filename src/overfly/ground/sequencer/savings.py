@@ -104,6 +104,8 @@ class Savings:
         terminal, queue = ledger.resources.first[[TRANSMITTER, COMMAND_QUEUE], satellite] + (lane, 0)
         if first_gap(ledger.timelines.busy, terminal, start_s, end_s - start_s, end_s) == NEVER:
             return False
+        if self._committer.may_take_back((terminal, queue), start_s, end_s):
+            return False
         gone = {({k.a, k.b} - {name}).pop() for k in (link, *state.cancelled.links) if _has(k, name, link)}
         others = [c for c in state.contacts.of(name, link.start_s, link.end_s) if c.peer not in gone]
         return bool(others) and has_room(

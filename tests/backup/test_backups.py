@@ -335,3 +335,11 @@ def test_a_restore_onto_a_full_disk_says_so_and_leaves_nothing(
     with pytest.raises(OverflyError, match=r"disk is full.*make room"):
         restore_fleet(backup, SMALL, tmp_path / "data", (), Leftovers())
     assert [path.name for path in tmp_path.iterdir()] == ["backup"]
+
+
+def test_a_lost_product_is_reused_from_a_backup_that_an_increment_rests_on(tmp_path: Path) -> None:
+    api = Api()
+    increment = take_backup(api, tmp_path / "increment", after=take_backup(api, tmp_path / "whole").folder)
+    api.lost.add("archived")
+    backup = take_backup(api, tmp_path / "new", reuse=increment.folder)
+    assert products_in(backup)["archived"] == product_of("archived")

@@ -165,7 +165,7 @@ class Backup(Struct, frozen=True):
 
         Raises `DamagedBackup`, which names the files, if any is damaged or missing.
         """
-        series = cls._series(folder)
+        series = list(cls.series(folder))
         for one in series:
             one.verify_own_files()
         backup = cls(folder, series[0].manifest, tuple(series[1:]))
@@ -176,21 +176,21 @@ class Backup(Struct, frozen=True):
     @classmethod
     def complete(cls, folder: Path) -> Self:
         """Open the backup in `folder`, if it and all that it rests on have their files. Only the manifests are read."""
-        series = cls._series(folder)
+        series = list(cls.series(folder))
         for one in series:
             if missing := [name for name in one.manifest.files if not (one.folder / name).is_file()]:
                 raise DamagedBackup(one.folder, [f"{name} is missing" for name in missing])
         return series[0]
 
     @classmethod
-    def _series(cls, folder: Path) -> list[Self]:
-        series = [cls.unverified(folder)]
-        while (after := series[-1].manifest.after) is not None:
-            path = (series[-1].folder / after.folder).resolve()
+    def series(cls, folder: Path) -> Iterator[Self]:
+        """Yield the backup in `folder`, and then each that it rests on. Only the manifests are verified."""
+        yield (one := cls.unverified(folder))
+        while (after := one.manifest.after) is not None:
+            path = (one.folder / after.folder).resolve()
             if not (path / MANIFEST).is_file() or sha256_of(path / MANIFEST) != after.sha256:
-                raise DamagedBackup(series[-1].folder, [f"the backup that it adds to is no longer in {path}"])
-            series.append(cls.unverified(path))
-        return series
+                raise DamagedBackup(one.folder, [f"the backup that it adds to is no longer in {path}"])
+            yield (one := cls.unverified(path))
 
     def verify_own_files(self) -> None:
         if faults := [fault for name in self.manifest.files if (fault := self._fault_in(name))]:

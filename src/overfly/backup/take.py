@@ -15,6 +15,7 @@ import os
 import shutil
 from collections import Counter
 from collections.abc import Collection
+from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -34,7 +35,7 @@ from overfly.backup.folder import (
 from overfly.client import Client
 from overfly.ground.records.carrying_over import bare_history
 from overfly.model.backup import SavedJob, Snapshot
-from overfly.model.errors import Gone, InputError, NoAnswer
+from overfly.model.errors import Gone, InputError, NoAnswer, OverflyError
 from overfly.model.expiry import Horizon
 from overfly.model.history import JobHistory
 from overfly.model.job import Delivery, JobRecord
@@ -85,11 +86,20 @@ def _statuses_of(jobs: list[SavedJob]) -> Counter[str]:
     return Counter(job.history.record.status for job in jobs if not job.history.record.removed)
 
 
+def _folders_of(backup: Path) -> list[Path]:
+    """Return a backup's folder, and those that it rests on as far as they can be found."""
+    folders = [backup]
+    with suppress(OverflyError):
+        folders.extend(one.folder for one in Backup.series(backup))
+    return folders
+
+
 class _Copier:
     def __init__(
         self, client: Client, folder: Path, reuse: Path | None, without_product: Collection[str]
     ) -> None:
-        self._client, self._folder, self._reuse = client, folder, reuse
+        self._client, self._folder = client, folder
+        self._reused = _folders_of(reuse) if reuse else []
         self._without_product = dict.fromkeys(without_product, False)
         """For each job key whose product is to be left out, whether that job has been found to be delivered."""
         self._checksums: dict[str, str] = {}
@@ -228,8 +238,9 @@ class _Copier:
 
         The file is copied and not hard-linked, so that damage to one backup cannot affect the other.
         """
+        candidates = (folder / product_name(delivery) for folder in self._reused)
         try:
-            if self._reuse is None or not (earlier := self._reuse / product_name(delivery)).is_file():
+            if (earlier := next(filter(Path.is_file, candidates), None)) is None:
                 return False
             shutil.copyfile(earlier, path)
         except OSError:  # If the fault is on the side of `path`, the download meets it too.

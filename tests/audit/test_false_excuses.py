@@ -168,3 +168,12 @@ def test_only_a_client_s_fetch_shows_that_the_object_store_has_a_product(draft: 
     draft.passes()
     del draft.event("uploaded")["sha256"]
     draft.breaks(Rule.GROUND_COPIES, "is released by")
+
+
+def test_a_fault_that_is_over_sets_a_job_back_only_if_word_of_it_comes_after_the_plan(draft: Draft) -> None:
+    draft.fault(1, "blackout", CAMERA, 2)
+    draft.log(60, "alpha", "failure", kind="node_down", about=[CAMERA], jobs=[])
+    blame(draft, 60, CAMERA, "plan_broken")
+    draft.passes()
+    draft.event("failure")["t"] = 5
+    draft.breaks(Rule.SET_BACK, "though no fault had touched it")

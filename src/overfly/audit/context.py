@@ -44,7 +44,11 @@ class Audit:
         """What each node has learned of failures at other nodes, keyed by (observing node, failed node)."""
         self.setbacks: defaultdict[str, list[Failure]] = defaultdict(list)
         """The failure events that name each job."""
+        self.found_down_s: defaultdict[str, list[float]] = defaultdict(list)
+        """When ground control has concluded that each node was down."""
         for failure in record.failures:
+            for node in failure.about if failure.kind == "node_down" else ():
+                self.found_down_s[node].append(failure.t)
             # A `link_taken` only repeats what its node had learned before.
             for other in () if failure.kind == "link_taken" else failure.about:
                 self.noticed[failure.node, other].append(Notice(failure.t, failure.t))

@@ -85,10 +85,16 @@ class Dependencies:
         return max(made_s, outage.begin_s) <= at_s <= from_s < min(outage.end_s, log.due_s, log.ended_s)
 
     def was_struck(self, node: str, outage: Outage, by_s: float) -> bool:
-        """Return whether `outage` had `hit` the job by `by_s`, or held while a plan was still to use `node`."""
+        """Return whether `outage` had `hit` the job by `by_s`, or held while a plan was still to use `node`.
+
+        Ground control may hear of a fault only once it is over, and must then give up reservations all the same.
+        """
+        heard_s = next((t for t in self._audit.found_down_s[node] if t >= outage.begin_s), 0)
         plans = (plan for plan in self._log.all(Booked) if plan.t <= by_s + SKEW_S and node in plan.nodes)
         spans = [Span(plan.t, (plan.spans or {}).get(node, (0, plan.t))[1]) for plan in plans]
-        return self.hit(node, outage, by_s) or self._overlap(spans, outage.struck_s, outage.end_s)
+        return self.hit(node, outage, by_s) or self._overlap(
+            spans, outage.struck_s, max(outage.end_s, heard_s)
+        )
 
     def may_have_made_late(self, node: str) -> bool:
         """Return False for a satellite if the product was on the ground in good time for its deadline."""

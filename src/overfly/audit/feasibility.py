@@ -57,8 +57,12 @@ def _check_first_setback(audit: Audit, log: JobLog) -> None:
 def _claims_a_setback(audit: Audit, log: JobLog, failure: Failure) -> bool:
     if failure.kind == "admission_in_doubt":
         return not named_faults(audit, failure)  # A try that a faulty site has lost leaves no trace there.
+    if failure.t <= log.ended_s:
+        return True
     # A fault can strike a job's product, or its pieces at a satellite that has yet to hear of its end.
-    return failure.t <= log.ended_s or not (failure.kind in KINDS or named_faults(audit, failure))
+    partitions = (o for o in audit.outages.all if o.kind == "isolate" and o.begin_s <= failure.t)
+    is_cut_off = audit.stations.issuperset(failure.about) and any(o.end_s > log.ended_s for o in partitions)
+    return not (failure.kind in KINDS or is_cut_off or named_faults(audit, failure))
 
 
 def _named(failure: Failure) -> str:

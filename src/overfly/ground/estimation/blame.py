@@ -28,7 +28,7 @@ def blamed_for(timetable: Timetable, telemetry: JobTelemetry) -> set[str]:
             case MissedSlot(task) if timetable.has_inputs(task):
                 blamed |= _command_carriers(task, telemetry)
             case NeverCame(transfer):
-                blamed |= _carriers(transfer)
+                blamed |= carriers(transfer)
                 pending.append(Unconfirmed(transfer.output))
             case MissingInputs(task) if timetable.has_inputs(task):
                 pending += _unreported_inputs(task, timetable, telemetry)
@@ -49,11 +49,11 @@ def _unreported_inputs(task: Task, timetable: Timetable, telemetry: JobTelemetry
 
 
 def _command_carriers(task: Task, telemetry: JobTelemetry) -> set[str]:
-    carriers = set(telemetry.inherited_paths.get(task.node, ()))
+    nodes = set(telemetry.inherited_paths.get(task.node, ()))
     for revision in (task.output.attempt, telemetry.rebooked_in.get(task.output, 0)):
-        carriers.update(telemetry.command_paths.get(revision, {}).get(task.node, ()))
-    return carriers
+        nodes.update(telemetry.command_paths.get(revision, {}).get(task.node, ()))
+    return nodes
 
 
-def _carriers(transfer: Transfer) -> set[str]:
+def carriers(transfer: Transfer) -> set[str]:
     return {transfer.source, *(hop.to for hop in transfer.route)}

@@ -6,13 +6,13 @@ The answers follow from the plan's `Timetable` and from the table of holders. No
 import math
 from collections.abc import Collection, Iterable, Iterator
 
-from overfly.ground.estimation.blame import blamed_for
+from overfly.ground.estimation.blame import blamed_for, carriers
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.holders import Since
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.estimation.timetable import MissedSlot, NeverCame, Outlook, Timetable
 from overfly.model.fleet import GROUND
-from overfly.model.plan import Copy, Output, Plan, Progress, Transfer
+from overfly.model.plan import Copy, Output, Plan, Progress, Task, Transfer
 
 _DETECTION_S = 300
 """A node that is only suspected may have been down for this long."""
@@ -79,14 +79,19 @@ class JobEstimate:
     @property
     def has_missed_a_slot(self) -> bool:
         """Whether a node has not run a task in its slot, although it has reported every input and was not slow."""
-        missed = (one.task for one in self._timetable.breaks if isinstance(one, MissedSlot))
-        return any(
-            all(
-                len(self._holders.pieces(task.node, source)) == self._counts[source] for source in task.inputs
-            )
-            for task in missed
-            if task.output.step not in self._telemetry.cut_short_s
-        )
+        excused = self._telemetry.given_up_for_variation()
+        return any(not (lacking or task.output.step in excused) for task, lacking in self._missed_slots())
+
+    def suppliers(self) -> set[str]:
+        """Return the nodes that were to bring the inputs without which tasks have missed their slots."""
+        lacking = {(task.node, source) for task, sources in self._missed_slots() for source in sources}
+        ways = (one for one in self._plan.transfers if (one.destination, one.output) in lacking)
+        return set[str]().union(*map(carriers, ways))
+
+    def _missed_slots(self) -> Iterator[tuple[Task, list[Output]]]:
+        """Yield each task that has missed its slot, with the inputs that its node has not reported."""
+        for task in (one.task for one in self._timetable.breaks if isinstance(one, MissedSlot)):
+            yield task, [o for o in task.inputs if len(self._holders.pieces(task.node, o)) < self._counts[o]]
 
     @property
     def awaits_a_maker(self) -> bool:

@@ -123,6 +123,10 @@ class JobTelemetry:
     def is_dropped(self, output: Output) -> bool:
         return output in self.dropped or output in self.called_off or output.attempt == NO_ATTEMPT
 
+    def given_up_for_variation(self) -> set[str]:
+        """Return the steps of which a node has dropped an attempt for being too slow or too large."""
+        return self.cut_short_s.keys() | self.oversize_mb.keys() & {output.step for output in self.dropped}
+
     def add_error(self, node: str, error: StepError) -> None:
         if error.may_pass:
             self.failed_on[error.output] = node

@@ -72,7 +72,7 @@ class Setbacks:
 
         If it points to no node, an output is missing where it was to be made, or ground control was late.
         """
-        state = self._state
+        state, about = self._state, estimate.suppliers().union(about)
         if not about:
             on_the_ground = state.sites | state.troubled_since(frozenset(), live.revisions[-1].at_s)
             about = estimate.makers(estimate.missing_steps()) | on_the_ground

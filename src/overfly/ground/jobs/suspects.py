@@ -41,6 +41,7 @@ class Suspects:
         may_be_innocent = (
             estimate.is_behind
             or self._state.performance.spread > 0
+            or bool(telemetry.oversize_mb)
             or any(detour.is_late for detour in telemetry.detours.values())
             or any(step.max_cloud_percent is not None for step in live.job.steps)
             or estimate.awaits_a_maker
@@ -52,10 +53,11 @@ class Suspects:
     @property
     def due_s(self) -> float:
         """When the suspects are blamed if no more becomes known."""
+        if not self._broke_s:
+            return math.inf
         telemetry = self._telemetry
-        is_slow = telemetry.cut_short_s or any(report.behind for report in telemetry.satellites.values())
-        is_open = self._broke_s and not (self._is_explained or is_slow or telemetry.cloudy)
-        return self._last_s if is_open else math.inf
+        is_slow = telemetry.given_up_for_variation() or any(r.behind for r in telemetry.satellites.values())
+        return math.inf if self._is_explained or is_slow or telemetry.cloudy else self._last_s
 
     def to_blame(self, *, is_last_chance: bool) -> list[str]:
         """Return the suspects if it is time to blame them, and forget them then."""

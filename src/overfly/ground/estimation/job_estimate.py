@@ -80,13 +80,21 @@ class JobEstimate:
     def has_missed_a_slot(self) -> bool:
         """Whether a node has not run a task in its slot, although it has reported every input and was not slow."""
         excused = self._telemetry.given_up_for_variation()
+        # Of a step that has run late, nothing shows whether its inputs had come in time.
+        excused |= {
+            one.output.step for one in self._plan.tasks if one.inputs and one.output in self._telemetry.ends_s
+        }
         return any(not (lacking or task.output.step in excused) for task, lacking in self._missed_slots())
 
-    def suppliers(self) -> set[str]:
-        """Return the nodes that were to bring the inputs without which tasks have missed their slots."""
+    def suppliers(self, earlier: Iterable[str]) -> set[str]:
+        """Return the nodes that were to bring the inputs without which tasks have missed their slots.
+
+        If a repair has counted on an input that an earlier plan was to bring, they are those blamed `earlier`.
+        """
         lacking = {(task.node, source) for task, sources in self._missed_slots() for source in sources}
         ways = (one for one in self._plan.transfers if (one.destination, one.output) in lacking)
-        return set[str]().union(*map(carriers, ways))
+        is_old = any((copy.node, copy.output) in lacking for copy in self._plan.copies)
+        return set(earlier if is_old else ()).union(*map(carriers, ways))
 
     def _missed_slots(self) -> Iterator[tuple[Task, list[Output]]]:
         """Yield each task that has missed its slot, with the inputs that its node has not reported."""

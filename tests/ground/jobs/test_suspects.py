@@ -2,7 +2,7 @@
 
 from overfly.ground.jobs import events
 from overfly.model.messages import Detour, Run
-from tests.ground.jobs.test_lateness import HAS_INPUT, doubted, plans
+from tests.ground.jobs.test_lateness import HAS_INPUT, doubted, plans, varied
 from tests.ground.jobs.transcript import RECORD, Transcript, recapture
 from tests.ground.one_job import CAMERA, CAPTURE, MERGER, PRODUCT, RELAY
 
@@ -60,3 +60,18 @@ def test_a_plan_that_breaks_at_no_known_node_still_names_some() -> None:
     job.at(600)
     said = plans(job.hears(MERGER, on_plan=False, ran=(Run(PRODUCT, 450),), **HAS_INPUT))
     assert said == ["failure plan_broken: leader, merger", "plan plan_broken"]
+
+
+def test_a_node_is_not_blamed_for_dropping_an_output_that_was_too_large() -> None:
+    job = Transcript().start()
+    job.at(600)
+    said = job.hears(MERGER, on_plan=False, dropped=(PRODUCT,), oversize_mb={"change": 900}, **HAS_INPUT)
+    assert plans(said) == ["plan plan_broken"]
+
+
+def test_a_node_is_not_blamed_for_a_step_whose_input_may_have_been_slow() -> None:
+    job = varied()
+    job.at(1100)
+    assert plans(job.hears(MERGER, on_plan=False, ran=(Run(PRODUCT, 1120),), **HAS_INPUT)) == [
+        "plan plan_broken"
+    ]

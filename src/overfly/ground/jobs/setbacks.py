@@ -72,7 +72,8 @@ class Setbacks:
 
         If it points to no node, an output is missing where it was to be made, or ground control was late.
         """
-        state, about = self._state, estimate.suppliers().union(about)
+        earlier = (node for revision in live.revisions for node in revision.about)
+        state, about = self._state, estimate.suppliers(earlier).union(about)
         if not about:
             on_the_ground = state.sites | state.troubled_since(frozenset(), live.revisions[-1].at_s)
             about = estimate.makers(estimate.missing_steps()) | on_the_ground

@@ -4,11 +4,15 @@ from pathlib import Path
 
 import pytest
 
+from overfly.audit.check import check
+from overfly.audit.verdict import Rule
 from overfly.ground.network.first_try import ThisTry
+from overfly.model.bundles import ControlBundle
 from overfly.model.principal import Principal
 from overfly.model.variation import Variation
 from overfly.runs.calls import Call
 from overfly.simulation.machine import Machine
+from overfly.simulation.radios import Radios
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_outages import answer
 from tests.simulation.test_setbacks import naming, submit
@@ -101,3 +105,23 @@ def test_a_slow_write_of_a_plan_is_put_down_only_to_a_site_that_has_just_been_lo
     monkeypatch.setattr("overfly.simulation.records.ONE_WAY_S", 10)
     assert submit(stage, chain(), waited_s=0).code == 201
     assert [(e["kind"], lost in e["about"]) for e in naming(stage)] == [(kind, kind != "overrun")]
+
+
+def test_a_job_whose_commands_are_lost_blames_no_healthy_node(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    transmit = Radios.transmit
+
+    def lose_control_bundles(radios: Radios, sender: str, peer: str, bundle: object) -> None:
+        if stage.now_s > 4000 or not isinstance(bundle, ControlBundle):
+            transmit(radios, sender, peer, bundle)
+        else:
+            stage.disturb("noise", (sender, peer))
+
+    monkeypatch.setattr(Radios, "transmit", lose_control_bundles)
+    stage = Stage(tmp_path, chain(deadline_s=3000))
+    assert stage.judge().figures["late"] == 1
+    broken = [
+        str(it) for it in check(tmp_path / "record").violations if it.rule in (Rule.LATE, Rule.SET_BACK)
+    ]
+    assert not broken

@@ -4,9 +4,12 @@ import asyncio
 import socket
 from contextlib import ExitStack
 
+import pytest
 import uvloop
 
+from overfly.security import connections
 from overfly.security.connections import ConnectionLimit, accept_for_ever
+from tests.api.test_limits import until
 
 
 def test_a_hundred_stations_that_call_a_new_leader_are_accepted_in_a_few_turns() -> None:
@@ -29,3 +32,30 @@ def test_a_hundred_stations_that_call_a_new_leader_are_accepted_in_a_few_turns()
         for _ in range(100):
             held.enter_context(socket.create_connection(listener.getsockname()))
         assert uvloop.run(count_turns(listener)) < 30
+
+
+def test_an_address_gets_few_handshakes_unless_they_lead_to_credentials(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(connections, "HANDSHAKES_PER_S", 1e-4)
+    monkeypatch.setattr(connections, "HANDSHAKE_BURST", 2.5)
+    stranger, member, limit, served = "127.0.0.2", "127.0.0.3", ConnectionLimit(8), list[str]()
+
+    async def serve(connection: socket.socket, address: str) -> None:
+        if address == member:
+            limit.discard(connection)
+        connection.close()
+        served.append(address)
+
+    async def scenario(listener: socket.socket) -> None:
+        accepting = asyncio.create_task(accept_for_ever(listener, limit, serve, is_tls=True))
+        await until(lambda: served.count(member) == 40)
+        assert served.count(stranger) == 3
+        await until(lambda: len(asyncio.all_tasks()) <= 2 + 8)  # Those that were pushed out wait no more.
+        accepting.cancel()
+
+    with ExitStack() as held:
+        listener = held.enter_context(socket.create_server(("127.0.0.1", 0), backlog=128))
+        for address in 40 * [stranger, member]:
+            held.enter_context(socket.create_connection(listener.getsockname(), source_address=(address, 0)))
+        uvloop.run(scenario(listener))

@@ -10,8 +10,8 @@ from functools import lru_cache
 
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from overfly.api.limits import LeakyBucket
 from overfly.model.timeouts import LEADER_WALL_S
+from overfly.security.leaky_bucket import LeakyBucket
 
 PROMPT_PER_S, PROMPT_BURST = 50, 2000
 """How many of one client's requests are turned away at once. A client is a token, or else an address."""

@@ -20,6 +20,7 @@ from overfly.api.waiting import IS_WAITING
 from overfly.model.new_orbits import ORBITS, ORBITS_BYTES
 from overfly.model.principal import Principal
 from overfly.model.timeouts import SAMPLE_WALL_S, STUCK_WALL_S
+from overfly.security.leaky_bucket import LeakyBucket
 
 
 class Allowance(NamedTuple):
@@ -62,19 +63,6 @@ def with_limits(site: ASGIApp) -> ASGIApp:
             await as_json(503, {"reason": _BUSY}, {"Retry-After": "1"})(scope, receive, send)
 
     return limited
-
-
-class LeakyBucket:
-    """Spreads requests over time by what each costs, and lets a burst that costs `burst_wall_s` through at once."""
-
-    def __init__(self, burst_wall_s: float) -> None:
-        self._burst_wall_s, self._paid_wall_s = burst_wall_s, -math.inf
-
-    def wait_wall_s(self) -> float:
-        return max(0, self._paid_wall_s - self._burst_wall_s - time.monotonic())
-
-    def charge(self, wall_s: float) -> None:
-        self._paid_wall_s = max(self._paid_wall_s, time.monotonic()) + wall_s
 
 
 class _Account:

@@ -16,12 +16,13 @@ from collections import defaultdict
 from starlette.datastructures import MutableHeaders
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from overfly.api.limits import LeakyBucket, replaying, whole_body
+from overfly.api.limits import replaying, whole_body
 from overfly.api.replies import respond
 from overfly.api.tries import CROWDED_KEY
 from overfly.ground.network.calls import BUSY
 from overfly.model.batch import JobHead
 from overfly.model.timeouts import FROZEN_WALL_S, PATIENCE_WALL_S, SAMPLE_WALL_S, SILENT_WALL_S
+from overfly.security.leaky_bucket import LeakyBucket
 
 REQUESTS_PER_S, BYTES_PER_S = 150, 2e6
 """What a site takes of orders, and again of cancellations. Both limits draw on one budget."""

@@ -29,7 +29,6 @@ from weakref import WeakValueDictionary
 import msgspec
 
 from overfly.aio.bridge import awaited
-from overfly.api.limits import LeakyBucket
 from overfly.ground.records.schema import HEAD, head_of, revision_of
 from overfly.ground.records.trail import entries_after
 from overfly.model import codec
@@ -43,6 +42,7 @@ from overfly.model.trail import AnyEntry, count_key
 from overfly.orders.order import Order, StandingOrder
 from overfly.orders.parts import Cut
 from overfly.orders.webhook import Destinations, Webhook
+from overfly.security.leaky_bucket import LeakyBucket
 
 AREA_BYTES_PER_S, AREA_BURST_BYTES = 100e3, 4e6
 """How fast one token may have a desk send tiles to the records. The largest area takes about half a megabyte."""

@@ -2,16 +2,24 @@
 
 Refusing new connections at the limit would let anyone lock everybody out by holding that many open. So a new one is
 always let in, and the caller with the most connections loses its oldest one.
+
+A TLS handshake takes milliseconds of the event loop, and anybody can ask for one. So each address has a pace of
+handshakes, and one that leads to valid credentials earns it two more.
 """
 
 import asyncio
 import resource
+import select
 import socket
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
+from functools import lru_cache
 
 from overfly.model.timeouts import SAMPLE_WALL_S
+from overfly.security.leaky_bucket import LeakyBucket
 
+HANDSHAKES_PER_S, HANDSHAKE_BURST = 30, 300
+_ADDRESSES = 4096
 _ACCEPTS_PER_TURN = 16
 """All stations call a new leader at once, just when the turns of its loop are longest."""
 
@@ -28,33 +36,62 @@ class ConnectionLimit:
     def __init__(self, limit: int) -> None:
         self._limit = limit
         self._caller_of: dict[socket.socket, str] = {}
-        self._connections_of: dict[str, dict[socket.socket, None]] = {}
+        self._connections_of: dict[str, dict[socket.socket, Callable[[bool], None]]] = {}
         """Each caller's connections, oldest first."""
 
-    def add(self, connection: socket.socket, caller: str) -> None:
-        """Count the connection as that caller's newest. `caller` is an address, or the name on a token."""
+    def add(
+        self, connection: socket.socket, caller: str, on_gone: Callable[[bool], None] = lambda _: None
+    ) -> None:
+        """Count the connection as that caller's newest. `caller` is an address, or the name on a token.
+
+        `on_gone` is told whether the connection has ended, once it counts no more.
+        """
         self.discard(connection)
         if len(self._caller_of) >= self._limit:
             connections = max(self._connections_of.values(), key=len)
             oldest = next(iter(connections))
-            self.discard(oldest)
+            self.discard(oldest, has_ended=True)
             # Whoever reads the socket then finds it ended, even in the middle of a handshake, and closes it.
             with suppress(OSError):
                 oldest.shutdown(socket.SHUT_RDWR)
         self._caller_of[connection] = caller
-        self._connections_of.setdefault(caller, {})[connection] = None
+        self._connections_of.setdefault(caller, {})[connection] = on_gone
 
-    def discard(self, connection: socket.socket) -> None:
+    def discard(self, connection: socket.socket, *, has_ended: bool = False) -> None:
         if (caller := self._caller_of.pop(connection, None)) is not None:
-            del self._connections_of[caller][connection]
+            self._connections_of[caller].pop(connection)(has_ended)
             if not self._connections_of[caller]:
                 del self._connections_of[caller]
+
+
+class _Handshakes:
+    """The turns of one address."""
+
+    def __init__(self) -> None:
+        self._pace, self._queue = LeakyBucket(HANDSHAKE_BURST / HANDSHAKES_PER_S), asyncio.Lock()
+
+    async def take_turn(self, connection: socket.socket) -> bool:
+        """Return False for a caller that would wait and has hung up. A node that was paused finds many of those."""
+        async with self._queue:
+            if wait_wall_s := self._pace.wait_wall_s():
+                hang_up = select.poll()
+                hang_up.register(connection, select.POLLRDHUP)
+                if hang_up.poll(0):
+                    return False
+                await asyncio.sleep(wait_wall_s)
+            self._pace.charge(1 / HANDSHAKES_PER_S)
+            return True
+
+    def reward(self) -> None:
+        self._pace.charge(-2 / HANDSHAKES_PER_S)
 
 
 async def accept_for_ever(
     listener: socket.socket,
     unauthenticated: ConnectionLimit,
     serve: Callable[[socket.socket, str], Coroutine[None, None, None]],
+    *,
+    is_tls: bool = False,
 ) -> None:
     """Accept connections on `listener` until cancelled, and run `serve` on each, with the caller's IP address.
 
@@ -65,12 +102,25 @@ async def accept_for_ever(
     listener.setblocking(False)
     listener.listen(socket.SOMAXCONN)
 
+    handshakes_of = lru_cache(_ADDRESSES)(lambda _: _Handshakes())
+
     async def attend(connection: socket.socket, address: str) -> None:
-        unauthenticated.add(connection, address)
+        def on_gone(has_ended: bool) -> None:
+            if not has_ended:
+                handshakes.reward()
+            elif waiting is not None:
+                waiting.cancel()
+
+        handshakes, waiting, is_let_in = handshakes_of(address), asyncio.current_task(), False
+        unauthenticated.add(connection, address, on_gone)
         try:
-            await serve(connection, address)
+            is_let_in, waiting = not is_tls or await handshakes.take_turn(connection), None
+            if is_let_in:
+                await serve(connection, address)
         finally:
-            unauthenticated.discard(connection)
+            unauthenticated.discard(connection, has_ended=True)
+            if not is_let_in:
+                connection.close()
 
     with listener:
         async with asyncio.TaskGroup() as callers:

@@ -78,7 +78,7 @@ class Identity:
         """Pass each connection from a node in `welcome` to `handle`, and reject all others, until cancelled."""
         handshakes = ConnectionLimit(within_files(MAX_HANDSHAKES, 1 / 16))
         await accept_for_ever(
-            listener, handshakes, partial(self._admit, service, welcome, handle, handshakes)
+            listener, handshakes, partial(self._admit, service, welcome, handle, handshakes), is_tls=True
         )
 
     async def _admit(

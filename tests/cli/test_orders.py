@@ -1,5 +1,6 @@
 """The ordering commands and the client under them, against scripted sites on real sockets."""
 
+import errno
 import hashlib
 import json
 import math
@@ -7,6 +8,7 @@ import socket
 import threading
 from datetime import UTC, datetime
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
 from types import SimpleNamespace
 from urllib.parse import unquote
 
@@ -22,7 +24,9 @@ from overfly.model.errors import InputError, NoAnswer, NotRunning
 from overfly.model.history import JobHistory, PlacedStep
 from overfly.model.incident import Failure, Incident, Incidents
 from overfly.model.job import Delivery, Earlier, JobRecord, Quote
+from overfly.model.job_format import GEOTIFF
 from overfly.model.listing import Query
+from overfly.model.own_files import PRODUCT_SIGNS
 from overfly.model.performance import Comparison
 from overfly.orders.areas import Tile
 from overfly.orders.order import Order, Part
@@ -307,6 +311,13 @@ def test_a_refusal_names_the_resolution_behind_its_sizes(site, answer, exit_code
     )
 
 
+def test_a_refusal_for_a_pause_does_not_point_to_the_resolution(site):
+    paused = 409, {"reason": "an operator has paused admission", "limit": "paused"}
+    site.script += [(200, {"epoch": "2027-01-04T00:00:00Z", "resolution_m": {ORDER[1]: 100}}), paused]
+    result = overfly(*ORDER, "--resolution", 10)
+    assert "has paused" in result.stderr and "--resolution" not in result.stderr
+
+
 def test_a_list_is_a_table_that_says_when_it_is_cut_short(site):
     jobs = [
         record("capturing", key="port-17", priority="urgent"),
@@ -337,7 +348,7 @@ def test_a_refusal_is_explained_from_the_log_of_a_fleet_that_is_up(site, tmp_pat
         log.append("refused", {"job": key, "priority": "routine", "reason": reason})
     with (tmp_path / OPERATOR_LOG).open("a") as torn:
         torn.write('{"event":"refused","job":"k","rea')
-    site.script += [(404, {"reason": "never admitted"})] * 2
+    site.script += [(404, {"reason": "never admitted"})] * 3
     assert overfly("explain", "k").stdout.startswith("k was refused: no processor. Nothing was reserved")
     assert overfly("explain", "unheard of").exit_code == 4
 
@@ -505,3 +516,28 @@ def test_init_writes_a_fleet_and_an_area_and_overwrites_neither(tmp_path):
     assert (tmp_path / "fleet.toml").read_text() == (EXAMPLES / "tutorial.toml").read_text()
     (tmp_path / "fleet.toml").unlink()
     assert overfly("init", tmp_path).exit_code == 2 and not (tmp_path / "fleet.toml").exists()
+
+
+def test_a_download_whose_disk_has_filled_can_be_repeated(site, tmp_path, monkeypatch):
+    def fill_up(path, data):
+        with path.open("wb") as file:
+            if data != b"picture":
+                raise OSError(errno.ENOSPC, "No space left on device")
+            file.write(data)
+
+    site.script += [DELIVERED, (200, b"pixels"), *EXTRAS, DELIVERED, *EXTRAS]
+    monkeypatch.setitem(PRODUCT_SIGNS, GEOTIFF, b"pixels")
+    with monkeypatch.context() as full:
+        full.setattr(Path, "write_bytes", fill_up)
+        full.setattr(Path, "write_text", fill_up)
+        assert "No space left" in overfly("download", "k", "--out", tmp_path / "k.tif").stderr
+    assert overfly("download", "k", "--out", tmp_path / "k.tif").exit_code == 0
+    assert json.loads((tmp_path / "k.json").read_text())["assets"]["product"]["href"] == "./k.tif"
+
+
+def test_explain_knows_an_order_from_a_job_that_was_never_admitted(site):
+    now, parts = datetime(2027, 1, 4, tzinfo=UTC), (Part("port.1", "delivered", (0, 0, 1, 1), 1),)
+    order = Order("port", "delivered", "ada", "mosaic", Terms(), "", now, now, parts)
+    site.script += [(404, {"reason": "no such job"}), (200, msgspec.to_builtins(order))]
+    said = overfly("explain", "port").stderr
+    assert "is delivered" in said and "'port.1'" in said and "refused" not in said

@@ -15,6 +15,8 @@ from overfly.ground.station import StationCore
 from overfly.model.almanac import Almanac
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
+from overfly.model.file_description import FileDescription, WorldDescription
+from overfly.model.overruns import OverrunReports, log_overrun, tolerance_s
 from overfly.model.ports import (
     STALE_S,
     Computer,
@@ -28,7 +30,6 @@ from overfly.model.ports import (
     ShardProcesses,
 )
 from overfly.model.timeouts import BEAT_WALL_S, ROUND_WALL_S
-from overfly.runs.overruns import OverrunReports, log_overrun, tolerance_s
 from overfly.simulation.costs import Costs
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.publisher import SimulatedPublisher
@@ -75,6 +76,8 @@ class Machine:
     computer: Computer
     gauge: Gauge
     true_orbits: Almanac
+    fleet_file: FileDescription | None = None
+    unrecorded_world: WorldDescription = {}
     publisher = SimulatedPublisher()
     _take: Callable[[str, bytes], None]
     costs: Costs | None = None

@@ -136,9 +136,7 @@ Every message there is checked against the name on its sender's certificate, and
 A job's commands, pieces and reports bear its *seal*, an HMAC of its key that only a control site can make. After an accepted loss, a report of a job that
 the records lack counts only with that seal, so no member can take a key by making a job up.
 
-A satellite that restarts, or a new leader, has forgotten what was accepted. A control bundle of the last six hours can
-then be replayed once. That is no more than the network may do by delaying it: control bundles are whole states with a
-revision or a time, and a satellite refuses any attempt that was planned before it started.
+A satellite that restarts, or a new leader, has forgotten what was accepted. So it [accepts nothing that was sent before it began](bugs/control-bundle-replayed-after-restart.md).
 
 ### Job data
 

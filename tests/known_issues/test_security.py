@@ -1,9 +1,13 @@
-"""What an old token still gives away."""
+"""What an old token, a stopped fleet's port and a restart still give away."""
 
 from pathlib import Path
 from unittest.mock import Mock
 
+import httpx
 import pytest
+from overfly.client.connection import Connection
+from overfly.dtn.signatures import Signer, satellite_key
+from overfly.model.messages import EndJobs
 
 from overfly.runtime.etcd.lineage import Mark
 from overfly.runtime.etcd.witnesses import Witnesses
@@ -22,3 +26,21 @@ def test_a_clusters_old_token_makes_no_mark(tmp_path: Path, monkeypatch: pytest.
     assert new.hear(genuine)
     with promised():
         assert new.hear(old.seal(Mark(1, 999))) is None
+
+
+@known_issue("over plain HTTP, nothing shows a client who listens before its first call")
+def test_a_new_client_with_only_a_url_gives_a_stranger_no_token(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(httpx.HTTPTransport, "handle_request", stranger := Mock(return_value=httpx.Response(200)))
+    Connection(["http://127.0.0.1:1"], "the-token")._call("GET", "/v1/fleet")
+    with promised():
+        assert "the-token" not in stranger.call_args.args[0].headers["Authorization"]
+
+
+@known_issue("a bundle is dated by its sender's clock, and a restart by its reader's")
+def test_no_control_bundle_is_taken_twice_from_a_clock_that_is_further_ahead_than_a_restart_takes() -> None:
+    ground = Signer(Mock(signing_key=b"key", now=lambda: 2.0, witness=Mock(sealed=b"")), on_ground=True)
+    bundle, host = ground.sign("a", EndJobs(())), Mock(signing_key=satellite_key(b"key", "a"), now=float)
+    assert Signer(host, on_ground=False).open_telecommand(bundle)
+    host.now = lambda: 1.0
+    with promised():
+        assert Signer(host, on_ground=False).open_telecommand(bundle) is None

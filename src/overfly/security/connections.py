@@ -18,7 +18,8 @@ from functools import lru_cache
 from overfly.model.timeouts import SAMPLE_WALL_S
 from overfly.security.leaky_bucket import LeakyBucket
 
-HANDSHAKES_PER_S, HANDSHAKE_BURST = 30, 300
+HANDSHAKES_PER_S, HANDSHAKE_BURST = 30, 30
+"""A whole burst may fall into one turn of the loop, which must stay far shorter than an election timeout."""
 _ADDRESSES = 4096
 _ACCEPTS_PER_TURN = 16
 """All stations call a new leader at once, just when the turns of its loop are longest."""

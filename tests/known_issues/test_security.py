@@ -5,10 +5,10 @@ from unittest.mock import Mock
 
 import httpx
 import pytest
+
 from overfly.client.connection import Connection
 from overfly.dtn.signatures import Signer, satellite_key
 from overfly.model.messages import EndJobs
-
 from overfly.runtime.etcd.lineage import Mark
 from overfly.runtime.etcd.witnesses import Witnesses
 from tests.known_issues.marks import known_issue, promised
@@ -30,7 +30,9 @@ def test_a_clusters_old_token_makes_no_mark(tmp_path: Path, monkeypatch: pytest.
 
 @known_issue("over plain HTTP, nothing shows a client who listens before its first call")
 def test_a_new_client_with_only_a_url_gives_a_stranger_no_token(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(httpx.HTTPTransport, "handle_request", stranger := Mock(return_value=httpx.Response(200)))
+    monkeypatch.setattr(
+        httpx.HTTPTransport, "handle_request", stranger := Mock(return_value=httpx.Response(200))
+    )
     Connection(["http://127.0.0.1:1"], "the-token")._call("GET", "/v1/fleet")
     with promised():
         assert "the-token" not in stranger.call_args.args[0].headers["Authorization"]

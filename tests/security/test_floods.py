@@ -11,9 +11,11 @@ from overfly.model.backup import TokenHash
 from overfly.model.future import Future
 from overfly.model.ports import Entry
 from overfly.model.principal import Principal
+from overfly.orders.order import Order
+from overfly.orders.webhook import Webhook
 from overfly.runtime.etcd.state import State
 from overfly.security.tokens import Tokens, initial_records
-from tests.desk.test_clerk import place_standing, played
+from tests.desk.test_clerk import add_webhooks, place, place_standing, played
 from tests.desk.test_edits import WATCH, ask
 from tests.desk.world import World
 from tests.runtime.memory_records import MemoryRecords
@@ -95,3 +97,25 @@ async def test_a_flood_of_large_areas_uses_up_only_its_senders_share(monkeypatch
     await ask(world, "DELETE", WATCH)
     world.holders.reverse()
     await ask(world, "POST", "/v1/orders", **order)
+
+
+@played
+async def test_changes_of_webhooks_are_paced_and_make_no_desk_read_its_orders_again(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(books, "AREA_BURST_BYTES", 50_000)
+    monkeypatch.setattr(books, "AREA_BYTES_PER_S", 0.001)
+    world = World()
+    world.stop(*"abc")
+    await place(world, "port", 1)
+    await add_webhooks(world, "ada/one", "ada/two")
+    await (other := world.new_books()).refresh()
+    (order,) = other.all(Order)
+    await ask(world, "DELETE", "/v1/webhooks/one")
+    await other.refresh()
+    assert [hook.name for hook in other.all(Webhook)] == ["two"] and other.get(Order, "port") is order
+    with pytest.raises(httpx.HTTPStatusError, match="503"):
+        await ask(world, "DELETE", "/v1/webhooks/two")
+    assert await other.swap((order, None))
+    await world.books.refresh()
+    assert world.books.all(Order) == []

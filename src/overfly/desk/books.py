@@ -6,6 +6,7 @@
     desk/books/destinations/        where webhooks may go
     desk/books/duty/                which desk is the clerk, and how far it has followed the jobs
     desk/books/edition              rewritten when an entry above is removed, or a webhook gets new subjects
+    desk/books/swept                rewritten too, if what is removed is no webhook
     desk/area/order/KEY             the tiles of an order that has not ended, and likewise of a standing order
     desk/cursor/OWNER/NAME          up to which change a webhook has been told of the jobs that ended
     desk/news/OWNER/NAME/ID         a message about an order, until that webhook has taken it
@@ -36,7 +37,7 @@ from overfly.model.backup import DESK
 from overfly.model.codec import Extensible
 from overfly.model.errors import Unavailable
 from overfly.model.identity import Era
-from overfly.model.ports import Records
+from overfly.model.ports import Entry, Records
 from overfly.model.principal import Principal
 from overfly.model.trail import AnyEntry, count_key
 from overfly.orders.order import Order, StandingOrder
@@ -47,7 +48,9 @@ from overfly.security.leaky_bucket import LeakyBucket
 AREA_BYTES_PER_S, AREA_BURST_BYTES = 100e3, 4e6
 """How fast one token may have a desk send tiles to the records. The largest area takes about half a megabyte."""
 _BOOKS = DESK + "books/"
-_EDITION = _BOOKS + "edition"
+_EDITION, _SWEPT, _WEBHOOKS = _BOOKS + "edition", _BOOKS + "swept", _BOOKS + "webhook/"
+_EDITION_BYTES = 100e3
+"""What a new edition is charged as, since it makes every other write that is under way lose."""
 
 
 class Duty(Extensible, frozen=True):
@@ -117,9 +120,10 @@ class Books:
         """Count what is to be sent to the records for a client, or raise `Unavailable` if it has had its share."""
         if wait_wall_s := self._paces[who.name].wait_wall_s():
             raise Unavailable(
-                f"this token has sent many large areas; ask again in {math.ceil(wait_wall_s)} s"
+                f"this token has sent many large areas or changes of webhooks; ask again in {math.ceil(wait_wall_s)} s"
             )
-        self._paces[who.name].charge(sum(map(len, put.values())) / AREA_BYTES_PER_S)
+        size_bytes = sum(map(len, put.values())) + _EDITION_BYTES * (_EDITION in put)
+        self._paces[who.name].charge(size_bytes / AREA_BYTES_PER_S)
 
     async def area(self, order: Order | StandingOrder) -> list[Cut]:
         """Return the ground of each part, or nothing if the order has ended."""
@@ -139,13 +143,20 @@ class Books:
         entries, head = await asyncio.gather(
             awaited(self.records.changed(_BOOKS, self._revision)), awaited(self.records.get(HEAD))
         )
-        era = head_of(head).era
-        if era != self.era or any(entry.key == _EDITION for entry in entries):
+        era, keys, hooks = head_of(head).era, {entry.key for entry in entries}, list[Entry]()
+        if era != self.era or _SWEPT in keys:
             entries = await awaited(self.records.changed(_BOOKS, 0))
             self.era, self._revision, self._revisions = era, 0, {}
             self._values.clear()
-        for entry in entries:
-            self._revisions[entry.key], self._revision = entry.revision, max(self._revision, entry.revision)
+        elif _EDITION in keys:
+            # These may be of a later moment than the rest, so the next read does not begin after them.
+            hooks = await awaited(self.records.changed(_WEBHOOKS, 0))
+            entries = [entry for entry in entries if not entry.key.startswith(_WEBHOOKS)]
+            for key in self._values.pop(Webhook, ()):
+                del self._revisions[_WEBHOOKS + key]
+        self._revision = max([self._revision, *(entry.revision for entry in entries)])
+        for entry in (*entries, *hooks):
+            self._revisions[entry.key] = entry.revision
             name, _, key = entry.key.removeprefix(_BOOKS).partition("/")
             if kind := _KINDS.get(name):
                 self._values[kind][key] = codec.decode(entry.value, kind)
@@ -188,6 +199,7 @@ class Books:
             expect[_BOOKS + name] = self.revision(either)
             if new is None:
                 delete.append(_BOOKS + name)
+                put |= {} if isinstance(old, Webhook) else {_SWEPT: codec.encode(None)}
             else:
                 put[_BOOKS + name] = codec.encode(new)
             if new is None or (isinstance(new, Webhook) and new.about != getattr(old, "about", None)):

@@ -66,7 +66,9 @@ def webhook_routes(desk: Desk) -> APIRouter:
                 raise Refused(f"you may have {MAX_WEBHOOKS} webhooks; remove one")
             from_now = {cursor_key(new): codec.encode((await desk.ground.changes(None)).cursor)}
             await requests.require_waiting(request)
-            if await books.swap((old, new), put={} if old and "job" in old.about else from_now):
+            if await books.swap(
+                (old, new), put={} if old and "job" in old.about else from_now, payer=holder_of(request)
+            ):
                 return as_json(200 if old else 201, new)
 
     @routes.get("/v1/webhooks")
@@ -83,7 +85,7 @@ def webhook_routes(desk: Desk) -> APIRouter:
         while hook := books.get(Webhook, f"{holder_of(request).owner}/{name}"):
             news = [entry.key for entry in await awaited(books.records.changed(news_prefix(hook), 0))]
             await requests.require_waiting(request)
-            if await books.swap((hook, None), delete=[cursor_key(hook), *news]):
+            if await books.swap((hook, None), delete=[cursor_key(hook), *news], payer=holder_of(request)):
                 return {"name": name}
         raise NotFound(f"you have no webhook called {name!r}")
 

@@ -1,19 +1,27 @@
 """A link lasts as long as the token that made it."""
 
+import asyncio
+import hashlib
+import hmac
+
 import aiohttp
+from msgspec.structs import replace
 from starlette.responses import Response
 
 from overfly.api.links import Grant, path_of
 from overfly.model.backup import TokenHash
-from overfly.security.tokens import Tokens
-from tests.api.test_limits import Site, with_site
+from overfly.model.ports import Entry
+from overfly.model.principal import Principal
+from overfly.security.token_table import Token
+from overfly.security.tokens import Tokens, initial_records
+from tests.api.test_limits import Site, code_of, with_site
 from tests.runtime.memory_records import MemoryRecords
 
 
 def test_a_new_first_token_ends_only_the_links_that_the_old_one_made() -> None:
     async def scenario(site: Site, session: aiohttp.ClientSession) -> None:
-        async def code(maker: TokenHash | None) -> int:
-            grant = Grant("k", "f00", maker.sha256[:16] if maker else "", 2**40)
+        async def code(maker: Token | None) -> int:
+            grant = Grant("k", "f00", maker.digest.hex()[:16] if maker else "", 2**40)
             async with session.get(site.url + path_of(grant, before, maker)) as response:
                 return response.status
 
@@ -22,8 +30,8 @@ def test_a_new_first_token_ends_only_the_links_that_the_old_one_made() -> None:
             Response(headers={"ETag": '"f00"'}),
         )
         await site.analyst("ada")
-        ada = await site.tokens.hash_of("ada")
-        from_the_mark = TokenHash(ada.sha256[:16].ljust(64, "0"), ada.holder)
+        ada = await site.tokens.for_links("ada")
+        from_the_mark = replace(ada, link_key=ada.digest[:8].ljust(32, b"\0"))
         assert [await code(maker) for maker in (ada, None, from_the_mark)] == [200, 404, 404]
         for text in ("", "a", "e30", "%C3%A9", "W1tb"):
             async with session.get(f"{site.url}/links/{text}/0") as response:
@@ -32,3 +40,27 @@ def test_a_new_first_token_ends_only_the_links_that_the_old_one_made() -> None:
         assert await code(ada) == 403
 
     with_site(scenario)
+
+
+def test_the_hash_in_a_backup_signs_no_link() -> None:
+    async def scenario(site: Site, session: aiohttp.ClientSession) -> None:
+        site.respond = Response(headers={"ETag": '"f00"'})
+        digest = hashlib.sha256((await site.tokens.add(Principal("ada", "analyst"))).encode()).digest()
+        text = path_of(Grant("k", "f00", digest.hex()[:16], 2**40), site.tokens).split("/")[2]
+        signature = hmac.digest(digest, text.encode(), "sha256")[:16].hex()
+        assert await code_of(session, f"{site.url}/links/{text}/{signature}") == 404
+
+    with_site(scenario)
+
+
+def test_a_token_from_a_backup_gets_one_key_for_its_links_at_all_sites() -> None:
+    async def scenario() -> None:
+        records, restored = (
+            MemoryRecords(),
+            initial_records([TokenHash(64 * "a", Principal("ada", "analyst"))]),
+        )
+        records.entries = {key: Entry(key, value, 1) for key, value in restored.items()}
+        one, other = await asyncio.gather(*(Tokens(records, "root").for_links("ada") for _ in range(2)))
+        assert one == other == await Tokens(records, "root").with_mark(16 * "a") and one.link_key
+
+    asyncio.run(scenario())

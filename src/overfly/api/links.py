@@ -2,7 +2,7 @@
 
 A link carries a signed *grant*, so the sites store nothing for it. It ends at its time, which is wall time, or once the
 token that made it is revoked. It names the product's checksum, so it never opens another job that has
-been given the same key after a loss. Its signature follows from the token that made it, and so outlasts any other.
+been given the same key after a loss. It is signed with a key of that token's own, and so outlasts any other token.
 """
 
 import base64
@@ -21,14 +21,13 @@ from overfly.api.replies import as_http_errors, as_json, json_body, key_in, resp
 from overfly.api.revocable import AnswerEnded, FindHolder, while_held
 from overfly.ground.network.calls import UNSURE
 from overfly.ground.service.jobs import JobService
-from overfly.model.backup import TokenHash
 from overfly.model.codec import Extensible, decode_json
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import Unavailable
 from overfly.model.fields import convert
 from overfly.model.link import Link, LinkRequest
 from overfly.model.principal import FIRST_OPERATOR, Principal
-from overfly.security.token_table import MARK_DIGITS
+from overfly.security.token_table import MARK_DIGITS, Token
 from overfly.security.tokens import Revoked, Tokens
 
 PREFIX = "/links/"
@@ -42,22 +41,22 @@ class Grant(Extensible, frozen=True):
     until_unix_s: int
 
 
-def _signature(tokens: Tokens, text: str, maker: TokenHash | None) -> str:
+def _signature(tokens: Tokens, text: str, maker: Token | None) -> str:
     """Sign for the token `maker`, or else for the first one."""
-    key = bytes.fromhex(maker.sha256) if maker else tokens.derived_key("links")
+    key = (maker and maker.link_key) or tokens.derived_key("links")
     return hmac.digest(key, text.encode(), "sha256")[:16].hex()
 
 
-def path_of(grant: Grant, tokens: Tokens, maker: TokenHash | None = None) -> str:
+def path_of(grant: Grant, tokens: Tokens, maker: Token | None = None) -> str:
     text = base64.urlsafe_b64encode(msgspec.json.encode(grant)).decode().rstrip("=")
     return f"{PREFIX}{text}/{_signature(tokens, text, maker)}"
 
 
-def _finder_of_maker(grant: Grant, token: TokenHash | None, tokens: Tokens) -> FindHolder:
+def _finder_of_maker(grant: Grant, token: Token | None, tokens: Tokens) -> FindHolder:
     async def find() -> Principal | None:
         if not grant.by:
             return FIRST_OPERATOR
-        return await tokens.holder_by_hash(bytes.fromhex(token.sha256)) if token else None
+        return await tokens.holder_by_hash(token.digest) if token else None
 
     return find
 
@@ -75,7 +74,7 @@ def link_routes(service: JobService, tokens: Tokens) -> APIRouter:
         """Make a link that opens the product without a token, until it expires. Its path is valid at every site."""
         with as_http_errors():
             asked, who = convert(await json_body(request), LinkRequest, "link"), holder_of(request)
-            token = await tokens.hash_of(who.name)
+            token = await tokens.for_links(who.name)
         if token is None and who.name != FIRST_OPERATOR.name:
             raise Revoked
         answer = await awaited(service.product(key_in(key), who))
@@ -84,7 +83,7 @@ def link_routes(service: JobService, tokens: Tokens) -> APIRouter:
         grant = Grant(
             answer.record.key,
             answer.record.delivery.sha256,
-            token.sha256[:MARK_DIGITS] if token else "",
+            token.digest.hex()[:MARK_DIGITS] if token else "",
             int(time.time() + asked.valid_s),
         )
         url = f"{request.base_url}{path_of(grant, tokens, token)[1:]}"
@@ -105,7 +104,7 @@ def with_links(public: ASGIApp, site: ASGIApp, tokens: Tokens) -> ASGIApp:
         except (ValueError, *UNDECODABLE):
             return await _no_link()(scope, receive, send)
         try:
-            token = await tokens.hash_with(grant.by) if grant.by else None
+            token = await tokens.with_mark(grant.by) if grant.by else None
             signatures = (_signature(tokens, text, signer).encode() for signer in (token, None))
             is_revoked = grant.by and token is None
             if not (is_revoked or any(hmac.compare_digest(signature.encode(), one) for one in signatures)):

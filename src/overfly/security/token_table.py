@@ -29,6 +29,8 @@ MARK_DIGITS = 16
 class Token(codec.Message, frozen=True):
     digest: bytes
     holder: Principal
+    link_key: bytes = b""
+    """It signs the token's links, and is in no backup."""
 
 
 class ChangedQuota(codec.Message, frozen=True):

@@ -69,11 +69,7 @@ def initial_records(tokens: Iterable[TokenHash]) -> dict[str, bytes]:
 def hashes_in(records: Mapping[str, bytes]) -> tuple[TokenHash, ...]:
     """Return each token that a copy of the job records accepts."""
     table = TokenTable([Entry(key, value, 0) for key, value in records.items() if key.startswith(KEY)])
-    return tuple(_hash_of(token, table) for token in table.by_name.values())
-
-
-def _hash_of(token: Token, table: TokenTable) -> TokenHash:
-    return TokenHash(token.digest.hex(), table.holder_of(token))
+    return tuple(TokenHash(it.digest.hex(), table.holder_of(it)) for it in table.by_name.values())
 
 
 def _rights_of(holder: Principal) -> str:
@@ -138,15 +134,21 @@ class Tokens:
         self._holders = self._holders or sorted(holders, key=lambda holder: holder.name)
         return self._holders
 
-    async def hash_of(self, name: str) -> TokenHash | None:
-        """Return the hash of the token that `name` has now."""
+    async def for_links(self, name: str) -> Token | None:
+        """Return the token that `name` has now. One without a key for links, as from a backup, gets it first."""
         await self._read()
-        return _hash_of(token, self._table) if (token := self._table.by_name.get(name)) else None
+        if (token := self._table.by_name.get(name)) is None or token.link_key:
+            return token
+        async with self._own_turns[name], self._turn:
+            await self._read()
+            if (head := self._table.head) and token == self._table.by_name.get(name):
+                keyed = replace(token, link_key=secrets.token_bytes())
+                await self._swap({KEY: head.revision}, self._table.records_for([token], [keyed]))
+        return await self.for_links(name)
 
-    async def hash_with(self, mark: str) -> TokenHash | None:
-        """Return the hash of the valid token that has this mark."""
+    async def with_mark(self, mark: str) -> Token | None:
         await self._read()
-        return _hash_of(token, self._table) if (token := self._table.by_mark.get(mark)) else None
+        return self._table.by_mark.get(mark)
 
     async def add(
         self,
@@ -189,9 +191,8 @@ class Tokens:
                     raise Refused(
                         f"quota: the team shares {quota}; leave it out, and change it for {holder.owner}"
                     )
-                slots.append(
-                    Token(hashlib.sha256(token.encode()).digest(), new := replace(holder, quota=quota))
-                )
+                new = replace(holder, quota=quota)
+                slots.append(Token(hashlib.sha256(token.encode()).digest(), new, secrets.token_bytes()))
                 details[holder.name] = _rights_of(new)
             return _Change((), slots, details, any(holder.team for holder in holders))
 

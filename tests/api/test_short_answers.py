@@ -46,8 +46,8 @@ def test_a_download_through_a_link_ends_when_the_token_that_made_it_is_revoked()
             yield b"later"
 
         await site.analyst("ada")
-        (token,) = await site.tokens.hashes()
-        path = path_of(Grant("k", "f00", token.sha256[:16], 2**40), site.tokens)
+        token = await site.tokens.for_links("ada")
+        path = path_of(Grant("k", "f00", token.digest.hex()[:16], 2**40), site.tokens)
         site.respond = StreamingResponse(parts(), headers={"Content-Length": "10", "ETag": '"f00"'})
         reader, writer = await asyncio.open_connection(*site.address)
         writer.write(f"GET {path} HTTP/1.1\r\nHost: h\r\nConnection: close\r\n\r\n".encode())

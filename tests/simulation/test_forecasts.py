@@ -59,7 +59,7 @@ def test_a_forecast_is_in_the_audit_trail(given: Stage) -> None:
 
 
 def test_a_forecast_is_among_the_entries_that_a_restore_brings_back(given: Stage) -> None:
-    snapshot = answer(given, spawn(_snapshot(given.world.machines[given.leader()].core, (), "")))
+    snapshot = answer(given, spawn(_snapshot(given.world.machines[given.leader()].core, "")))
     assert snapshot.versions[_FORECAST] == given.world.cluster.get(_FORECAST).value
 
 

@@ -24,6 +24,7 @@ import secrets
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from contextlib import suppress
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -268,9 +269,11 @@ class Tokens:
             return count_in(self._count.value if self._count else None)
 
         while True:
-            noted, asked_at = await read(), self._table.head
-            if is_waiting and not await is_waiting():
-                raise Unavailable("the client has given up")
+            noted, asked_at, was_asked = await read(), self._table.head, False
+            with suppress(NotFound, Refused):  # A refusal needs no question.
+                change(self._table)
+                if is_waiting and not (was_asked := await is_waiting()):
+                    raise Unavailable("the client has given up")
             async with self._own_turns[by.name], self._turn:
                 while True:
                     latest, table = await read(), self._table
@@ -285,14 +288,10 @@ class Tokens:
                         if await self._swap(expect, table.records_for()):
                             raise
                         continue
-                    if (
-                        is_waiting
-                        and table.head != asked_at
-                        and (
-                            is_shared
-                            or not await self._only_others_changed({*details, by.name}, noted, latest)
-                        )
-                    ):
+                    is_settled = table.head == asked_at or (
+                        not is_shared and await self._only_others_changed({*details, by.name}, noted, latest)
+                    )
+                    if is_waiting and not (was_asked and is_settled):
                         break
                     acts = (Act(self._now(), by.signature, action, *about) for about in details.items())
                     entries = (act.numbered(number) for number, act in enumerate(acts, latest + 1))

@@ -107,7 +107,7 @@ def test_the_client_outlasts_a_full_queue_and_says_how_long_it_has_waited(
 def test_a_crowd_is_asked_back_ever_later_but_an_urgent_job_is_not(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(pacing, "RETURNS_PER_S", 1)
     monkeypatch.setattr(pacing, "REQUESTS_PER_S", 1e6)
-    monkeypatch.setattr("overfly.api.limits.time", SimpleNamespace(monotonic=lambda: 0.0))
+    monkeypatch.setattr("overfly.security.leaky_bucket.time", SimpleNamespace(monotonic=lambda: 0.0))
 
     async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
         async def wait_s(priority: str) -> int:

@@ -15,5 +15,5 @@ restart. `tests/known_issues/test_security.py` shows that.
 
 **Cost.** Commands and telemetry that are on their way at a restart or a change of leader are lost, as messages may be anyway. A simulation signs
 nothing, so 100 seeds of the swarm were played with keys, with and without the rule. All kept every promise, and eight jobs failed either way. With
-the rule 282 of 2,719 admitted jobs were late, and without it 220 of 2,666. The first 40 seeds had equal totals, and the difference in the others was
-not traced.
+the rule 282 of 2,719 admitted jobs were late, and without it 220 of 2,666. The first 40 seeds had equal totals, and most of the difference is seed
+1458000051, which admitted 65 more jobs and had 49 more late. Why it did was not traced.

@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from overfly.api.backups import _snapshot
 from overfly.ground.records.trail import entries_after
@@ -78,3 +79,11 @@ def test_a_setting_that_another_site_changes_just_then_deposes_no_leader(
     assert len(answer(given, service(given).trail(TrailQuery())).entries) == 3
     given.keeps_every_promise()
     assert len(given.all("elected")) == 1
+
+
+def test_a_forecast_that_is_all_in_the_past_changes_nothing(given: Stage, tmp_path: Path) -> None:
+    before = answer(given, service(given).forecast())
+    forecast = read_forecast_file(str(tmp_path / "weather.grib2"), "", given.world.fleet.epoch, 0)
+    said = answer(given, service(given).set_forecast(replace(forecast, times_s=(0, 1))))
+    assert said.code == 422 and "give a newer forecast" in said.reason
+    assert answer(given, service(given).forecast()) == before

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 from overfly.ground.sequencer import schedules as book
 from overfly.model.almanac import FleetVersion
 from tests.simulation.stage import Stage, chain, job
-from tests.simulation.test_booked_passes import run_to
+from tests.simulation.test_booked_passes import booking, pointed, run_to
 from tests.simulation.test_outages import answer, service
-from tests.simulation.test_schedules import denial, schedules
+from tests.simulation.test_schedules import contacts_in, denial, schedules
 from tests.simulation.test_untouched_jobs import below
 from tests.swarm.fleets import ALL_SHAPES, SHAPES
 
@@ -89,3 +89,49 @@ def test_a_large_move_waits_for_a_pass_that_takes_place(tmp_path: Path, is_trigg
     assert answer(stage, service(stage).change_orbits(moved, may_wait=True)).code in (200, 201)
     run_to(stage, (stage.all("fleet_changed") or [stage.until("fleet_changed")])[0]["from_s"])
     assert stage.all("fleet_heard", node=old.name)
+
+
+@pytest.mark.parametrize("is_triggered", [True, False])
+def test_a_station_that_comes_back_empty_while_cut_off_takes_no_denied_pass(
+    tmp_path: Path, is_triggered: bool
+) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=20_000))
+    stage.run(300)
+    station = stage.world.fleet.stations[-1].name
+    assert answer(stage, service(stage).deny(denial(stage, None, station, 2000, 7000))).code == 201
+    denied = next(one for one in stage.world.contacts.of(station, 2000, 8000) if one.start_s > 2000)
+    stage.run(300)
+    stage.isolate(station, for_s=9000)
+    stage.strike("dropout" if is_triggered else "reboot", station, for_s=300)
+    run_to(stage, (denied.start_s + denied.end_s) / 2)
+    assert not stage.world.machines[station].core.links.up
+
+
+@pytest.mark.parametrize("is_triggered", [True, False])
+def test_a_station_that_restarts_while_no_leader_reaches_it_points_for_its_booked_pass(
+    tmp_path: Path, is_triggered: bool
+) -> None:
+    stage, transfer = booking(tmp_path)
+    booked = transfer.booked_pass
+    run_to(stage, booked.start_s - 300)
+    stage.isolate(booked.station, for_s=HOUR_S)
+    if is_triggered:
+        stage.strike("reboot", booked.station, for_s=1)
+    run_to(stage, booked.end_s)
+    assert booked.station in pointed(stage, booked)
+
+
+def test_a_station_that_hears_late_takes_up_the_pass_that_it_had_dropped(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=5000))
+    station = stage.world.fleet.stations[-1].name
+    passes = stage.world.contacts.of(station, 1000, 9000)
+    its = next(one for one in passes if one.start_s > 1000 and one.end_s > one.start_s + 500)
+    run_to(stage, its.start_s - 300)
+    stage.isolate(station, for_s=400)
+    stage.strike("dropout", station, for_s=100)
+    run_to(stage, its.start_s + 90)
+    assert not stage.world.machines[station].core.links.up
+    run_to(stage, its.start_s + 400)
+    assert its.peer in stage.world.machines[station].core.links.up
+    stage.keeps_every_promise()
+    assert (its.peer, station, its.start_s) in contacts_in(tmp_path)

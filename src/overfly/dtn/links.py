@@ -32,6 +32,8 @@ class Links:
         self._opened_s: dict[str, float] = {}
         self._cancelled: set[tuple[str, float]] = set()
         """The peer and the start of each crosslink that this node has cancelled."""
+        self.resumed: dict[str, float] = {}
+        """For each peer, the start of a cancelled pass that has been taken up after all, until it opens."""
         self._transmit_on_line: Callable[[str, Bundle], None] | None = None
 
     def add_line(self, transmit: Callable[[str, Bundle], None]) -> None:
@@ -53,11 +55,17 @@ class Links:
         self._host.log("link_cancelled", peer=contact.peer, start_s=contact.start_s, end_s=contact.end_s)
         self._host.cancel(contact)
 
+    def note_resumed(self, contact: Contact) -> None:
+        self._cancelled.discard((contact.peer, contact.start_s))
+        self.resumed[contact.peer] = contact.start_s
+        self._host.log("link_resumed", peer=contact.peer, start_s=contact.start_s, end_s=contact.end_s)
+
     def is_cancelled(self, peer: str, start_s: float) -> bool:
         return (peer, start_s) in self._cancelled
 
     def opened(self, contact: Contact) -> None:
         self.up[contact.peer] = contact
+        self.resumed.pop(contact.peer, None)
         self._opened_s[contact.peer] = self._host.now()
 
     def closed(self, contact: Contact, *, broken: bool) -> None:

@@ -20,14 +20,14 @@ from overfly.ground.network.stations import sites_for_pieces
 from overfly.ground.products.parts import output_of
 from overfly.ground.products.store import ProductStore
 from overfly.ground.products.transfer import PUSH_AGAIN_BYTES, PieceTransfer
-from overfly.ground.station_denials import StationDenials
+from overfly.ground.station_passes import StationPasses
 from overfly.ground.turns import InTurns
 from overfly.model import codec
 from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.job import Answer, Delivery
 from overfly.model.messages import Holding, MissedContact
-from overfly.model.plan import BookedPass, Output
+from overfly.model.plan import Output
 from overfly.model.ports import StationHost
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, ROUND_WALL_S, SILENT_WALL_S
 from overfly.model.vetting import Implausible
@@ -55,8 +55,7 @@ class StationCore(Agent):
         self._transfer = PieceTransfer(
             host, fleet.settings, self.store, self.calls, self.products.shelf.has_output, self._take_fetched
         )
-        self._denials = StationDenials(host, contacts, self.links)
-        self._schedule = msg.BookedPasses((0, 0), ())
+        self._passes = StationPasses(host, contacts, self.links)
         self._for_leader = Outbox(host, lambda leader, encoded: host.tell(leader, encoded))
         self._is_asking_for_budgets = False
         self._repeat_s: dict[str, float] = {}
@@ -73,7 +72,7 @@ class StationCore(Agent):
 
     def start(self) -> None:
         super().start()
-        self._denials.load()
+        self._passes.load()
         self._tick()
 
     def load(self) -> None:
@@ -132,11 +131,8 @@ class StationCore(Agent):
                 if message is self.membership.lead:
                     self._put_off_repeats(message)
                     self._for_leader.forget_taken(message, self.membership.lead_s(message.station))
-            case msg.BookedPasses() if message.version > self._schedule.version:
-                known, self._schedule = set(self._schedule.passes), message
-                self._denials.follow(message.denials)
-                for booked in (booked for booked in message.passes if booked not in known):
-                    self.bookings.expect(booked, partial(self._is_booked, booked))
+            case msg.BookedPasses() if message.version > self._passes.version:
+                self._passes.follow(message)
             case msg.Versions():
                 self.almanac_keeper.hear(message.word)
             case msg.Uplink():
@@ -175,7 +171,7 @@ class StationCore(Agent):
             self.host.name,
             self.boot_s,
             self.linked_s,
-            schedule=self._schedule.version,
+            schedule=self._passes.version,
             is_repair_behind=self.products.fetcher.is_behind,
             unheard=self.membership.unheard(),
             sent_s=self.host.now(),
@@ -186,10 +182,6 @@ class StationCore(Agent):
             is_drained=self.is_drained,
             spare_bytes=self.store.account.spare_bytes,
         )
-
-    def _is_booked(self, booked: BookedPass) -> bool:
-        is_denied = self._denials.cover(booked.satellite, booked.start_s, booked.end_s)
-        return booked in self._schedule.passes and not is_denied
 
     def leader_changed(self) -> None:
         """Send a new leader the messages that it may lack, and a report on each job with pieces here."""

@@ -141,7 +141,7 @@ class Record:
         events = list(
             read_events(
                 self.folder / EVENTS_FOLDER,
-                ("pointed", "link_cancelled", "started", "fleet_changed", "fleet_heard"),
+                ("pointed", "link_cancelled", "link_resumed", "started", "fleet_changed", "fleet_heard"),
             )
         )
         fleet = plan.fleet if plan else load_fleet(self.folder / FLEET)
@@ -279,7 +279,7 @@ def _cancelled_links(events: list[dict[str, Any]]) -> set[tuple[str, str, float]
     """Return each end that did not point for a crosslink, with its peer and the start of that crosslink.
 
     An end that has restarted since it cancelled one has forgotten that, and counts as having pointed. So does one that
-    cancelled it only after its start.
+    cancelled it only after its start, or that has resumed it.
     """
     starts_s, cancelled = defaultdict(list), set[tuple[str, str, float]]()
     for event in events:
@@ -288,6 +288,7 @@ def _cancelled_links(events: list[dict[str, Any]]) -> set[tuple[str, str, float]
     for e in events:
         if e["event"] == "link_cancelled" and not any(e["t"] < t < e["end_s"] for t in starts_s[e["node"]]):
             cancelled.add((e["node"], e["peer"], e["start_s"]))
+    cancelled -= {(e["node"], e["peer"], e["start_s"]) for e in events if e["event"] == "link_resumed"}
     in_time = (e for e in events if e["event"] == "link_cancelled" and e["t"] <= e["start_s"])
     return cancelled & {(e["node"], e["peer"], e["start_s"]) for e in in_time}
 

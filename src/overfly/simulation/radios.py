@@ -125,6 +125,11 @@ class Radios:
         self._cancelled.add(_link(node, contact.peer, contact.end_s))
         self._notify(Frame(node, contact.peer, notice="cancel", until_s=contact.end_s))
 
+    def resume(self, node: str, contact: Contact) -> None:
+        """Both ends learn of it on the same tick, so that they agree on the next try to open the contact."""
+        for ends in ((node, contact.peer), (contact.peer, node)):
+            self._notify(Frame(*ends, notice="resume", until_s=contact.end_s))
+
     def transmit(self, sender: str, peer: str, bundle: Bundle) -> None:
         end, now_s = self._ends[sender][peer], self._timeline.now_s
         if end.pacer is None:
@@ -218,10 +223,10 @@ class Radios:
                     machine.core.link_up(end.contact)
                 elif first and machine.running:
                     machine.at(start_s + NEVER_UP_S, partial(self._report_down, end, broken=True))
-            if is_cancelled:
-                self._cancelled.remove(_link(a, b, end_s))
-            elif not is_up and (again_s := self._timeline.now_s + NEVER_UP_S) < end_s:
+            if not is_up and (again_s := self._timeline.now_s + NEVER_UP_S) < end_s:
                 self._timeline.at(again_s, partial(self._open, [row], first=False))
+            elif is_cancelled:
+                self._cancelled.remove(_link(a, b, end_s))
 
     def _call(self, end: End) -> None:
         """Tell the peer that this end has pointed for a booked pass, just before that begins."""
@@ -315,14 +320,18 @@ class Radios:
                 self._wake(end, end.pacer)
         if self.exchange.in_lockstep:
             self._due_on(now_s + self._tick_s)
+        resumed = set[tuple[str, str, float]]()
         for frame in self.exchange.swap(frames):
             receiver = self._ends[frame.receiver].get(frame.sender)
             if frame.notice == "call":
                 self._calls[frame.receiver, frame.sender] = now_s, frame.until_s
             elif frame.notice == "cancel":
                 self._cancelled.add(_link(frame.sender, frame.receiver, frame.until_s))
+            elif frame.notice == "resume":
+                resumed.add(_link(frame.sender, frame.receiver, frame.until_s))
             elif receiver is not None and receiver.carrying:
                 self._receive(receiver, frame)
+        self._cancelled -= resumed
 
     def _receive(self, end: End, frame: Frame) -> None:
         bundle = frame.control or frame.signal or frame.data

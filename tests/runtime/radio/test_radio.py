@@ -420,8 +420,37 @@ async def test_new_orbits_trim_the_contacts_that_were_pointed_for(bench: Bench) 
     a, b = await bench.node(A), await bench.node(B)
     await bench.run_to(50)
     bench.windows.spans = (60, 100), (120, 150), (210, 240)
+    a.radio.follow_new_orbits(53)
+    b.radio.follow_new_orbits(53)
+    await bench.run_to(400)
+    expected = [(10, "up"), (50, "up"), (55, "down"), (60, "up"), (102, "down")]
+    expected += [(120, "up"), (152, "down"), (210, "up"), (242, "down")]
+    assert a.transcript == b.transcript == expected
+
+
+@on_bench((10, 100), (110, 200))
+async def test_an_open_contact_ends_when_new_orbits_say_so(bench: Bench) -> None:
+    a, b = await bench.node(A), await bench.node(B)
+    for at_s, spans in ((30, ((10, 60), (110, 200))), (120, ())):
+        await bench.run_to(at_s)
+        bench.windows.spans = spans
+        a.radio.follow_new_orbits()
+        b.radio.follow_new_orbits()
+    await bench.run_to(300)
+    assert a.transcript == b.transcript
+    assert [one for one in a.transcript if one[1] != "up"] == [(62, "down"), (122, "down")]
+
+
+@on_bench((10, 100))
+async def test_a_cancelled_contact_stays_off_through_new_orbits_until_it_is_resumed(bench: Bench) -> None:
+    a, b = await bench.node(A), await bench.node(B)
+    (contact,) = bench.windows.of(B, 0, 100)
+    b.radio.cancel(contact)
+    bench.windows.spans = ((20, 100),)
     a.radio.follow_new_orbits()
     b.radio.follow_new_orbits()
-    await bench.run_to(400)
-    expected = [(10, "up"), (60, "up"), (102, "down"), (120, "up"), (152, "down"), (210, "up"), (242, "down")]
-    assert a.transcript == b.transcript == expected
+    await bench.run_to(60)
+    assert "up" not in dict(a.transcript).values()
+    b.radio.resume(contact)
+    await bench.run_to(90)
+    assert a.transcript[-1][1] == b.transcript[-1][1] == "up"

@@ -176,14 +176,19 @@ class ProcessHost:
         return store_deadline_s(self, closes_s)
 
     def follow_world(self) -> None:
+        almanac, digest = self.true_orbits, self.true_orbits.digest
         if self._world.catch_up():
-            self.radio.follow_new_orbits()
+            new = almanac.after(almanac.number_of(digest))
+            self.radio.follow_new_orbits(min((version.from_s for version in new), default=math.inf))
 
     def point(self, contact: Contact) -> None:
         self.radio.point(contact)
 
     def cancel(self, contact: Contact) -> None:
         self.radio.cancel(contact)
+
+    def resume(self, contact: Contact) -> None:
+        self.radio.resume(contact)
 
     def transmit(self, peer: str, bundle: Bundle) -> None:
         self.radio.transmit(peer, bundle)

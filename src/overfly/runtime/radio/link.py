@@ -105,15 +105,18 @@ class Link:
         self._cancelled = True
         self._drop_connection()
 
+    def resume(self) -> None:
+        self._cancelled = False
+
     def open(self) -> None:
         """Note that the contact's window has begun. The link comes up as soon as its TCPCL session is open too."""
         self._opened = True
         self._come_up()
 
-    def begin_again(self, start_s: float) -> None:
-        """Give an open contact the later start that new orbits have left it, since plans name it by that."""
+    def end_sooner(self, end_s: float) -> None:
+        """Give an open contact the earlier end that new orbits have left it."""
         if self.phase in (Phase.WAITING, Phase.UP):
-            self.contact = replace(self.contact, start_s=start_s)
+            self.contact = replace(self.contact, end_s=end_s)
         if self.phase is Phase.UP:
             tell(self._radio.core.link_up, self.contact)
 

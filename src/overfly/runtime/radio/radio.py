@@ -84,8 +84,8 @@ class Radio:
         """The incoming connections that have not yet identified their node, and when each arrived."""
         self._pointed_early: list[Contact] = []
         """The booked passes that the core pointed for as it started, before the radio was listening."""
-        self._cancelled: set[tuple[str, float]] = set()
-        """The peer and the start of each cancelled crosslink whose link has not been created yet."""
+        self._cancelled: list[Contact] = []
+        """The cancelled contacts that are not over. What new orbits leave of one stays cancelled."""
         self._server: asyncio.Server | None = None
 
     async def start(self, core: Node) -> None:
@@ -132,8 +132,8 @@ class Radio:
             return
         link, clock = Link(self._context, contact, self._addresses[contact.peer]), self._clock
         bisect.insort(self._links, link, key=lambda link: link.contact.start_s)
-        if (contact.peer, contact.start_s) in self._cancelled:
-            self.cancel(contact)
+        if any(_is_part_of(contact, whole) for whole in self._cancelled):
+            link.cancel()
         if contact.is_booked:
             self._cancel_if_out_of_sight(link)
         if link.dials:
@@ -143,26 +143,44 @@ class Radio:
 
     def cancel(self, contact: Contact) -> None:
         """Keep a standing crosslink from coming up."""
-        self._cancelled.add(key := (contact.peer, contact.start_s))
+        self._cancelled = [*(one for one in self._cancelled if one.end_s > self._clock.now()), contact]
         for link in self._links:
-            if (link.contact.peer, link.contact.start_s) == key:
-                self._cancelled.discard(key)
+            if _is_part_of(link.contact, contact):
                 link.cancel()
 
-    def follow_new_orbits(self) -> None:
-        """Trim or drop each contact that has been pointed for, as the plan now has it. An open one keeps its end."""
-        for link in [link for link in self._links if link.contact.start_s > self._clock.now()]:
-            contact = link.contact
-            if contact.is_booked:
+    def resume(self, contact: Contact) -> None:
+        self._cancelled = [one for one in self._cancelled if one != contact]
+        for link in self._links:
+            if _is_part_of(link.contact, contact):
+                link.resume()
+
+    def follow_new_orbits(self, from_s: float = 0) -> None:
+        """Trim or drop each contact that has been pointed for, as the plan now has it.
+
+        An open one whose beginning the plan no longer has ends at `from_s`, when the new orbits begin to hold.
+        """
+        for link in list(self._links):
+            contact, is_open = link.contact, link.contact.start_s <= self._clock.now()
+            if contact.is_booked and not is_open:
                 self._cancel_if_out_of_sight(link)
-            elif (left := self._left_of(contact)) != contact:
-                self._links.remove(link)
-                link.close()
-                if left:
+            elif contact.is_booked:
+                if not self._contacts.allows_pass(*self._ends(link), contact.start_s, contact.end_s):
+                    self._end_sooner(link, from_s)
+            elif (left := self._left_of(contact)) and is_open and left.start_s <= contact.start_s:
+                self._end_sooner(link, left.end_s)
+            elif left != contact:
+                if is_open:
+                    self._end_sooner(link, min(from_s, left.start_s) if left else from_s)
+                else:
+                    self._links.remove(link)
+                    link.close()
+                if left and all(other.contact != left for other in self._links):
                     self.point(left)
-        for link in self._current.values():
-            if (left := self._left_of(link.contact)) and left.start_s > link.contact.start_s:
-                self._clock.at(left.start_s, partial(link.begin_again, left.start_s))
+
+    def _end_sooner(self, link: Link, end_s: float) -> None:
+        if (end_s := max(end_s, self._clock.now())) < link.contact.end_s:
+            link.end_sooner(end_s)
+            self._clock.at(end_s + SKEW_S, partial(self._end, link))
 
     def _left_of(self, contact: Contact) -> Contact | None:
         """Return what the plan now has of a standing contact, unless that is yet to be read."""
@@ -320,3 +338,8 @@ class Radio:
         del self._callers[connection]
         if error is not None:
             self._context.reject(connection, None, error)
+
+
+def _is_part_of(contact: Contact, standing: Contact) -> bool:
+    is_within = standing.start_s <= contact.start_s < standing.end_s
+    return contact.peer == standing.peer and is_within and not contact.is_booked

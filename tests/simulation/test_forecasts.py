@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from overfly.api.backups import _snapshot
 from overfly.ground.records.trail import entries_after
 from overfly.ground.sequencer.forecasts import _FORECAST
-from overfly.model.cloud_forecast import ForecastStatus
+from overfly.model import codec
+from overfly.model.cloud_forecast import ForecastStatus, GivenForecast
 from overfly.model.future import spawn
 from overfly.model.trail import AnyEntry, TrailQuery, count_key
 from overfly.weather.grib import read_forecast_file
@@ -84,6 +85,16 @@ def test_a_setting_that_another_site_changes_just_then_deposes_no_leader(
 def test_a_forecast_that_is_all_in_the_past_changes_nothing(given: Stage, tmp_path: Path) -> None:
     before = answer(given, service(given).forecast())
     forecast = read_forecast_file(str(tmp_path / "weather.grib2"), "", given.world.fleet.epoch, 0)
-    said = answer(given, service(given).set_forecast(replace(forecast, times_s=(0, 1))))
+    said = answer(given, service(given).set_forecast(replace(forecast, times_s=(0.0, 1.0))))
     assert said.code == 422 and "give a newer forecast" in said.reason
     assert answer(given, service(given).forecast()) == before
+
+
+def test_a_stored_forecast_that_cannot_be_used_counts_as_none(given: Stage) -> None:
+    stored = codec.decode(given.world.cluster.get(_FORECAST).value, GivenForecast)
+    flat = replace(stored.forecast, grid=replace(stored.forecast.grid, lat_step=-5e-324))
+    given.world.cluster.commit({}, {_FORECAST: codec.encode(replace(stored, forecast=flat))}, ())
+    given.strike("reboot", given.leader(), for_s=300)
+    given.run(2000)
+    assert answer(given, service(given).forecast()) == ForecastStatus()
+    assert given.keeps_every_promise().figures["delivered"] == 1

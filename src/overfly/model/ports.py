@@ -180,6 +180,8 @@ class MakerKeys(Struct, frozen=True):
     """Its own private key."""
     ground_key: bytes
     """The public key of ground control's warrants."""
+    endorsed: frozenset[bytes] = frozenset()
+    """The hashes of what still holds though the token that signed it has been replaced: see `launch/endorsing.py`."""
 
 
 class NamedClock(NodeClock, Protocol):
@@ -289,6 +291,10 @@ def first_page(entries: Iterable[Entry]) -> list[Entry]:
     return page
 
 
+Prefixes = str | tuple[str, ...]
+"""How some keys begin. Of several prefixes, none begins with another."""
+
+
 class Records(Protocol):
     """The replicated store. Calls are linearizable, and fail with `Unavailable` after a bounded time."""
 
@@ -297,7 +303,7 @@ class Records(Protocol):
     def get_many(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
         """Return the entry for each of `keys`, or None where there is none, all from one consistent snapshot."""
 
-    def changed(self, prefix: str, since: int) -> Future[list[Entry]]:
+    def changed(self, prefix: Prefixes, since: int) -> Future[list[Entry]]:
         """Return the entries under `prefix` that were written after revision `since`, from one consistent snapshot."""
 
     def scan(self, prefix: str, after: str = "", limit: int = 500) -> Future[list[Entry]]:
@@ -507,7 +513,7 @@ class SatelliteHost(WorkerHost, Protocol):
 
 
 STALE_S = 30.0
-"""A piece from another station may take so long to be read, and as long again to be durable. `stale_s` may be more."""
+"""A piece from another station may take so long to be read. `stale_s` may be more."""
 
 
 class StationHost(WorkerHost, Protocol):
@@ -628,4 +634,4 @@ class SiteHost(StationHost, Protocol):
 
     @property
     def sealing_key(self) -> bytes:
-        """The key of seals and warrants. Only control sites have it, and unlike `signing_key` it is never renewed."""
+        """The key of seals and warrants. Only control sites have it, and it changes only with the first token."""

@@ -16,6 +16,7 @@ from overfly.model.almanac import Almanac
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
 from overfly.model.file_description import FileDescription, WorldDescription
+from overfly.model.overruns import OverrunReports, log_overrun, tolerance_s
 from overfly.model.ports import (
     STALE_S,
     Computer,
@@ -29,7 +30,6 @@ from overfly.model.ports import (
     ShardProcesses,
 )
 from overfly.model.timeouts import BEAT_WALL_S, ROUND_WALL_S
-from overfly.runs.overruns import OverrunReports, log_overrun, tolerance_s
 from overfly.simulation.costs import Costs
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.publisher import SimulatedPublisher

@@ -23,10 +23,11 @@ from typing import NamedTuple
 from overfly.ground.key_slots import shard_of
 from overfly.ground.network.first_try import FirstTries
 from overfly.ground.network.messages import Heartbeat
+from overfly.ground.network.speeds import Speeds
 from overfly.ground.network.stand_in import StandIn
 from overfly.ground.network.stations import StationNews, Unread
 from overfly.model.fleet import Fleet
-from overfly.model.ports import Host, Seat
+from overfly.model.ports import Seat, WorkerHost
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, LEADER_WALL_S, PATIENCE_WALL_S, SILENT_WALL_S
 
 FIRST_BEAT_WALL_S = CALL_WALL_S + SILENT_WALL_S
@@ -44,7 +45,7 @@ class Places(NamedTuple):
 
 
 class Membership:
-    def __init__(self, host: Host, fleet: Fleet) -> None:
+    def __init__(self, host: WorkerHost, fleet: Fleet) -> None:
         self._host = host
         self._fleet, self._sites = fleet, fleet.sites
         self._heard_s = dict.fromkeys((station.name for station in fleet.stations), -math.inf)
@@ -81,7 +82,8 @@ class Membership:
         self._busy_since_s = self._caught_up_s = -math.inf
         self.woke_s = -math.inf
         """When this station last woke from a pause."""
-        self.first_tries = FirstTries(host, fleet, self.hears)
+        self.first_tries = FirstTries(host, fleet, self.out_of_touch)
+        self.speeds = Speeds(host)
         self.is_founding = False
         """Whether this is the first start of a new fleet, and nothing has disturbed it. Only the driver can set it."""
         self.unread: Callable[[], Unread] = Unread
@@ -202,9 +204,29 @@ class Membership:
         return 0 if station == self._host.name else self._leads_s.get(station, -math.inf)
 
     def missed(self, station: str, since_s: float = -math.inf) -> None:
-        """Record lost or late messages as a fault at both `station` and this one, as either may have been cut off."""
-        self.first_tries.trouble(station, since_s=since_s)
+        """Record lost or late messages as a fault at both `station` and this one, as either may have been cut off.
+
+        A station that has just woken knows that the fault was its own.
+        """
+        if not self.has_just_woken:
+            self.first_tries.trouble(station, since_s=since_s)
         self.first_tries.trouble(self._host.name, since_s=since_s)
+
+    def out_of_touch(self) -> frozenset[str]:
+        """Return the stations that may be at fault for the silence of control sites just now, as in `missed`."""
+        if not (silent := [site for site in self._sites if not self.hears(site)]):
+            return frozenset()
+        return frozenset((self._host.name, *(() if self.has_just_woken else silent)))
+
+    def awaited_sites(self) -> set[str]:
+        """Return the stations for which the wait for a leader is.
+
+        Given a majority, those are the last or next leader, and the sites that have been in trouble since.
+        """
+        if 2 * self.reach <= len(self._sites):
+            return set(self.out_of_touch())
+        last = self.lead.station if self.lead else self._host.name
+        return {last, self.claimant or last} | self.first_tries.troubled_since(frozenset(), self._led_s)
 
     def tick(self) -> None:
         """Detect whether this station has been paused, from the time since the last call.
@@ -212,6 +234,7 @@ class Membership:
         Call it at every heartbeat.
         """
         self._notice_lag()
+        self.speeds.tick(has_woken=not self._is_recent(self._ticked_s))
         if not self._is_recent(self._ticked_s):
             self.woke_s = self._host.now()
             self.first_tries.trouble(self._host.name)
@@ -322,6 +345,7 @@ class Membership:
             troubles,
             self.is_founding,
             full=frozenset(self.full),
+            out_of_touch=self.out_of_touch(),
         )
 
     def behind_with_repairs(self) -> list[str]:

@@ -10,9 +10,10 @@ import asyncio
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import TypeVar
 
+from overfly.aio.duties import start_duty
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
-from overfly.model.ports import Entry
+from overfly.model.ports import Entry, Prefixes
 from overfly.model.timeouts import POLL_WALL_S, RECORDS_WALL_S, SAMPLE_WALL_S, STUCK_WALL_S
 from overfly.runtime.etcd.client import Leaderless
 from overfly.runtime.etcd.member import Member
@@ -25,7 +26,6 @@ T = TypeVar("T")
 class EtcdRecords:
     def __init__(self, member: Member) -> None:
         self._member = member
-        self._calls: set[asyncio.Task[None]] = set()
 
     def get(self, key: str) -> Future[Entry | None]:
         return self._read(lambda state: state.get(key))
@@ -33,7 +33,7 @@ class EtcdRecords:
     def get_many(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
         return self._read(lambda state: [state.get(key) for key in keys])
 
-    def changed(self, prefix: str, since: int) -> Future[list[Entry]]:
+    def changed(self, prefix: Prefixes, since: int) -> Future[list[Entry]]:
         return self._read(lambda state: state.changed(prefix, since))
 
     def scan(self, prefix: str, after: str = "", limit: int = 500) -> Future[list[Entry]]:
@@ -86,7 +86,5 @@ class EtcdRecords:
             # The delay keeps a caller that retries at once from spinning.
             loop.call_later(POLL_WALL_S, future.fail, error)
 
-        task = loop.create_task(attempt())
-        self._calls.add(task)
-        task.add_done_callback(self._calls.discard)
+        start_duty(attempt())
         return future

@@ -163,3 +163,14 @@ def test_a_stop_strands_no_satellite_that_is_far_from_the_orbit_in_its_file(
     assert latest.versions[0].orbits == moved.orbits
     assert {stage.world.machines[name].core.almanac.digest for name in names} == {latest.digest}
     assert not stage.ground_control.state.behind
+
+
+def test_a_key_that_a_stop_adds_holds_for_a_refitted_station(tmp_path: Path) -> None:
+    flight = Flight(tmp_path, next(name for name, shape in ALL_SHAPES.items() if shape.bookable))
+    station, *others = (new := flight.world.fleet.first).stations
+    old, refitted = (
+        replace(new, stations=(replace(station, bookable=None, antennas=station.antennas + more), *others))
+        for more in (0, 1)
+    )
+    inherit(flight, old, Almanac().next_version(old, draft_of(refitted), 0))
+    assert flight.almanac.roster(new, 1e6).stations[0] == station

@@ -17,7 +17,7 @@ import json
 import math
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import lru_cache, partial
 from itertools import count
 from pathlib import Path
@@ -177,7 +177,7 @@ class ContactPlan:
     def forget(self, before_s: float) -> None:
         """Drop the contacts that end before `before_s` from memory and disk. They are recomputed if needed."""
         if self._unlimited:
-            self._unlimited.forget(before_s)
+            self._unlimited.forget(before_s - 2 * REACH_S)  # Mending looks back, and so does thinning.
         kept = self._span(before_s, before_s).first
         self.discard(lambda span: span.last < kept)
 
@@ -344,7 +344,9 @@ class ContactPlan:
                 self.folder.mkdir(parents=True, exist_ok=True)
                 with _turn_to_write(path):
                     if not path.exists():
-                        write_table(self._make(span), path)
+                        table = self._make(span)
+                        with suppress(FileNotFoundError):  # Another process has discarded the draft.
+                            write_table(table, path)
 
     def _path(self, span: Span) -> Path:
         assert self.folder is not None

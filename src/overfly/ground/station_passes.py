@@ -81,7 +81,7 @@ class StationPasses:
             if not (is_over or self._is_denied(contact.peer, contact.start_s, contact.end_s)):
                 self._dropped.remove(contact)
                 self._links.note_resumed(contact)
-                self._host.resume(contact)
+                self._host.uncancel(contact)
 
     def _read_plan(self, denials: Sequence[Denial]) -> None:
         host, pointing_s = self._host, self._contacts.fleet.pointing_s

@@ -521,7 +521,7 @@ class StationHost(WorkerHost, Protocol):
     def stale_s(self) -> float:
         """After how long the station that has sent a piece may have let go of it."""
 
-    def resume(self, contact: Contact) -> None:
+    def uncancel(self, contact: Contact) -> None:
         """Undo a `cancel`. The contact comes up as soon as it can, even if it has begun."""
 
     def tell(self, station: str, message: bytes) -> None:

@@ -75,7 +75,7 @@ class Machine:
     plug_ins: PlugIns
     computer: Computer
     gauge: Gauge
-    resume: Callable[[Contact], None]
+    uncancel: Callable[[Contact], None]
     true_orbits: Almanac
     fleet_file: FileDescription | None = None
     unrecorded_world: WorldDescription = {}

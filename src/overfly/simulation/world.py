@@ -169,7 +169,7 @@ class World:
         )
         self.machines[name] = machine
         machine.plug_ins, machine.costs = self.plug_ins, self.costs
-        machine.resume = partial(self.radios.resume, name)
+        machine.uncancel = partial(self.radios.resume, name)
         machine.true_orbits = self.contacts.almanac
         contacts = self.contacts.as_of(machine.true_orbits.joined_in(name))
         fleet = contacts.almanac.living(self.fleet)

@@ -179,7 +179,7 @@ class ProcessHost:
     def cancel(self, contact: Contact) -> None:
         self.radio.cancel(contact)
 
-    def resume(self, contact: Contact) -> None:
+    def uncancel(self, contact: Contact) -> None:
         self.radio.resume(contact)
 
     def transmit(self, peer: str, bundle: Bundle) -> None:

@@ -2,7 +2,7 @@
 
 **Found by** independent testing of the fleet's versions (model-run).
 
-**How it showed.** A refit overrode the file of a stop or a restore that was also the upgrade. It also did if the stop's file gave the node its first hardware again.
+**How it showed.** A refit overrode the file of a stop or a restore that was also the upgrade. It also did if the stop's file gave the node its first hardware again, or only added a key such as `bookable`.
 If the upgrade's file had other nodes, all satellites went back to their first orbits.
 
 **Cause.** Nothing recorded which file the fleet had run on. A stop was inferred from the hardware that a refit had noted, and earlier releases noted none.

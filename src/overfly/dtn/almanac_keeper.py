@@ -21,6 +21,8 @@ from overfly.model.ports import Host
 _VERSIONS = "versions"
 _FIRST = "first-version"
 """Has the basis and the orbits' digests of the fleet file for which the versions were kept."""
+_SHARED_START_S = 600
+"""Satellites that start about together carry over the very same version, and so share its contact tables."""
 
 
 class AlmanacKeeper:
@@ -67,7 +69,8 @@ class AlmanacKeeper:
             return None
         # In doubt it keeps all. If the file's orbits hold after all, so do the contacts on which it is told that.
         first = first or orbit_digests(self._fleet.first)
-        return carried_over(self._fleet, list(former.versions), first, {}, self._host.now())
+        from_s = math.ceil(self._host.now() / _SHARED_START_S) * _SHARED_START_S
+        return carried_over(self._fleet, list(former.versions), first, {}, from_s)
 
     def _keep_first(self) -> None:
         if self._almanac.versions and not self._is_first_kept:

@@ -1,5 +1,6 @@
 """What a start on another fleet file changes, what it keeps, and what it leaves in the audit trail."""
 
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -174,3 +175,17 @@ def test_a_key_that_a_stop_adds_holds_for_a_refitted_station(tmp_path: Path) -> 
     )
     inherit(flight, old, Almanac().next_version(old, draft_of(refitted), 0))
     assert flight.almanac.roster(new, 1e6).stations[0] == station
+
+
+@pytest.mark.parametrize("is_stop", [True, False])
+def test_a_stop_whose_file_leaves_out_a_node_that_had_joined_retires_it(
+    tmp_path: Path, is_stop: bool
+) -> None:
+    stage = Stage(tmp_path, chain(), shape="sparse", shifts=[Shift(300, 400, {}, joining={"0": 500})])
+    stage.run(600)
+    first, (joiner,) = stage.world.fleet.first, stage.world.fleet.joined
+    stage.strike("dropout", joiner)
+    stage.restart = partial(Flight.restart, stage)
+    start_on(stage, first, with_stores(first, 70_000) if is_stop else first)
+    stage.run(1000)
+    assert (joiner in stage.ground_control.state.fleet.retired) == is_stop

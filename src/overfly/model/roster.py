@@ -137,6 +137,7 @@ def restatement(
     could bring that refit back. After a stop it gives all nodes the file's hardware.
 
     The nodes that had `retired` under an earlier file leave again, unless the fleet cannot do without them.
+    So do the nodes that had joined, if a stop's file leaves them out.
     """
     in_file, latest, loose = hardware_of(running.first), hardware_of(running), set[str]()
     for change in changes:
@@ -147,8 +148,10 @@ def restatement(
         latest = in_file
     staying = in_file.keys() - running.leaving.keys()
     leaving = staying.intersection(retired).difference(running.sites)
-    if leaving >= (satellites := {one.name for one in without_leavers(running).satellites}):
+    if leaving >= (satellites := {node for node in staying if not running.is_station(node)}):
         leaving -= satellites
+    if is_after_stop:
+        leaving |= running.joined.keys() - running.leaving.keys()
     nodes = (loose & staying) - leaving
     fittings, first = (_grouped({node: of[node] for node in nodes}) for of in (latest, in_file))
     change = RosterChange(leaving=tuple(sorted(leaving)), fittings=fittings, first_fittings=first)

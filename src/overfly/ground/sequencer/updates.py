@@ -141,7 +141,9 @@ class Outlook(NamedTuple):
         if not (nodes := restatement(changes, latest, start.retired, is_after_stop=start.is_after_stop)):
             return self
         number, from_s = self.almanac.latest + 1, max([soonest_s, *(one.from_s for one in earlier[-1:])])
-        after = self._with(FleetVersion.of(number, now_s, from_s, (), BY_FILE, nodes))
+        # No job is under way at a stop, and a node that its file leaves out may never be started again.
+        gone = tuple(node for node in nodes.leaving if node in latest.joined)
+        after = self._with(replace(FleetVersion.of(number, now_s, from_s, (), BY_FILE, nodes), given_up=gone))
         return after._replace(waiting=self.waiting and replace(self.waiting, number=number + 1))
 
     def _with(self, version: FleetVersion) -> "Outlook":

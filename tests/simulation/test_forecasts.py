@@ -82,6 +82,14 @@ def test_a_setting_that_another_site_changes_just_then_deposes_no_leader(
     assert len(given.all("elected")) == 1
 
 
+def test_a_forecast_that_is_all_in_the_past_changes_nothing(given: Stage, tmp_path: Path) -> None:
+    before = answer(given, service(given).forecast())
+    forecast = read_forecast_file(str(tmp_path / "weather.grib2"), "", given.world.fleet.epoch, 0)
+    said = answer(given, service(given).set_forecast(replace(forecast, times_s=(0.0, 1.0))))
+    assert said.code == 422 and "give a newer forecast" in said.reason
+    assert answer(given, service(given).forecast()) == before
+
+
 def test_a_stored_forecast_that_cannot_be_used_counts_as_none(given: Stage) -> None:
     stored = codec.decode(given.world.cluster.get(_FORECAST).value, GivenForecast)
     flat = replace(stored.forecast, grid=replace(stored.forecast.grid, lat_step=-5e-324))

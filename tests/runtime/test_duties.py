@@ -1,7 +1,6 @@
 """A background task that fails must end its process, which is then started again."""
 
 import asyncio
-import threading
 from contextlib import ExitStack
 from unittest.mock import Mock
 
@@ -9,11 +8,9 @@ import pytest
 import uvloop
 
 from overfly.aio.duties import start_duty
-from overfly.model.timeouts import HUNG_WALL_S
 from overfly.runtime.launch.local import until_signalled
 from overfly.runtime.layout import lay_out_locally
 from overfly.runtime.node.ports import crash_on_loop_errors
-from overfly.runtime.node.stand_in import start_stand_in
 from overfly.runtime.node.terrestrial import Terrestrial
 from tests.fleets import small
 
@@ -49,15 +46,6 @@ def test_a_station_crashes_if_its_listener_or_its_line_to_a_peer_fails(duty: str
 
     with ExitStack() as held:
         uvloop.run(scenario(broken_network(held, error)))
-
-
-def test_a_stand_in_ends_if_its_line_fails(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(threading, "excepthook", told := Mock())
-    with ExitStack() as held:
-        held.callback((ended := threading.Event()).set)
-        stand_in, error = Mock(look=lambda: {"svalbard": b"alive"}), KeyError()
-        start_stand_in(stand_in, broken_network(held, error), ended).join(HUNG_WALL_S)
-    assert told.call_args.args[0].exc_value is error
 
 
 def test_a_host_ends_with_the_error_of_a_duty() -> None:

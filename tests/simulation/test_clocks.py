@@ -1,10 +1,11 @@
 """At speed 1, clocks may differ by more than ground control's timeouts last. That costs nothing."""
 
-from functools import partialmethod
+from functools import partial, partialmethod
 from pathlib import Path
 
 import pytest
 
+from overfly.ground.records.schema import JOB
 from overfly.model.principal import FIRST_OPERATOR
 from tests.simulation.stage import chain
 from tests.simulation.test_quotas import Services, later, outcomes
@@ -93,3 +94,14 @@ def test_a_leader_whose_clock_is_set_back_a_little_keeps_its_term(stage: Skewed,
     assert [event["node"] for event in stage.all("elected")] == [leader]
     assert not stage.all("shard_lost") and not stage.all("failure")
     assert outcomes(stage.submit(FIRST_OPERATOR, later("j", 10))) == {201: 10}
+
+
+def test_a_leader_whose_clock_has_jumped_ahead_writes_nothing(stage: Skewed) -> None:
+    name, leader = stage.leader(), stage.ground_control
+    machine, jumped_s = stage.world.machines[name], stage.now_s + 12 * 3600
+    stage.clocks.ahead_s[name] = 12 * 3600
+    machine.core.membership.stepped_s = lambda: jumped_s
+    leader.term.spawn(partial(leader.sequencer.writer.write, {}, (JOB + "first",)))
+    assert not leader.term.is_open
+    stage.run(20)
+    assert stage.leader() != name and not stage.record("first").ended

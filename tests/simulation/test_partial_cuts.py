@@ -237,7 +237,7 @@ def test_a_site_whose_clock_is_set_back_gives_no_job_a_start_that_has_passed(
     site = sites[struck == "follower"]
     slow.update([station.name for station in stage.world.fleet.stations] if struck == "all" else [site])
     for name in slow:
-        stage.world.machines[name].core.membership.set_back_s = lambda: stands_s + 3
+        stage.world.machines[name].core.membership.stepped_s = lambda: stands_s + 3
     core = stage.world.machines[site].core
     for after_s in (30, 600, back_s + 30):
         stage.run(stands_s + after_s - stage.now_s)

@@ -157,6 +157,7 @@ class Store(Index):
         if not self._admits(piece, data, source, is_to_keep=source_route is None):
             return None
         if self.awaits(piece):
+            self.used_mb -= piece.size_mb
             self._index(held := self._awaited.pop((piece.output, piece.index)))
             held.seen(source, self._host.now())
             self._log_runs("stored", [held], **{"from": source})

@@ -18,6 +18,7 @@ touch with, both ways.
 - Nor does it stand if its clock is wrong. It is then out of touch, but after a start its reach shows that too late.
 - Nor does it stand against another while it lags. A starved site would take its own stalls for the leader's silence.
 - A leader whose clock is set back resigns. Its timers would not fire, and it would plan for a time that has passed.
+  So does one whose clock jumps ahead, which would take for over what is still to come.
 - A site that has for some seconds reached more than the claimant takes over. Reach is bounded, so that settles.
 """
 
@@ -87,7 +88,7 @@ class Election:
     @property
     def leader(self) -> Leader | None:
         """The `Leader` if this site currently leads, or else None."""
-        if self._leader and self._leader.term.since_s <= self._membership.set_back_s():
+        if self._leader and self._leader.term.since_s <= self._membership.stepped_s():
             self._leader.term.resign()
         return self._leader if self._leader and self._leader.term.is_open else None
 

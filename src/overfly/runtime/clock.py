@@ -7,8 +7,8 @@
 - That process and the control sites may hold the clock on a *lease*, which any of them renews. If they all fail to, as
   when the whole host is frozen, the clock stands until that process lets it go on.
 - In a cluster of several hosts, that process keeps the clock aligned with the wall clock instead. Mission time then
-  does jump if the wall clock steps forward. If that is set back, mission time stands. `set_back_s` says so if the
-  step is longer than ground control lets clocks differ by.
+  does jump if the wall clock steps forward. If that is set back, mission time stands. `stepped_s` tells of either
+  step, if it is longer than ground control lets clocks differ by.
 - Timers fire in order of time, and then in the order in which they were set. They never fire early and never busy-wait:
   the event loop's timers count whole milliseconds and may wake early, so a wait is rounded up and checked on waking.
 - The clock also measures how long a process was frozen. A process that was stopped receives SIGCONT, and was frozen for
@@ -29,7 +29,7 @@ from functools import partial
 from pathlib import Path
 from typing import Self
 
-from overfly.ground.network.clocks import TOLERATED_S
+from overfly.ground.network.clocks import TOLERATED_S, tolerated_s
 from overfly.model.timeouts import SILENT_WALL_S, TICK_WALL_S
 
 NOTICE_WALL_S = 0.025
@@ -46,9 +46,9 @@ _RATE = struct.Struct("dddd")
 _NUMBER = struct.Struct("d")
 _PACE_AT = _HEAD.size + 2 * _RATE.size
 """Where the file has the speed at which the clock runs, or will run once it is no longer stopped."""
-_SET_BACK_AT = _PACE_AT + _NUMBER.size
+_STEPPED_AT = _PACE_AT + _NUMBER.size
 _HOLDERS = 8
-_LEASES, _LEASES_AT = struct.Struct(f"{_HOLDERS}d"), _SET_BACK_AT + _NUMBER.size
+_LEASES, _LEASES_AT = struct.Struct(f"{_HOLDERS}d"), _STEPPED_AT + _NUMBER.size
 """The monotonic time until which each holder has let the clock run. The first is the process that controls it."""
 
 
@@ -142,12 +142,14 @@ class MissionClock:
             now_s, notice_s = self.now(), NOTICE_WALL_S * self._full_speed
             # Before its start, a cluster's clock waits at 0. Other processes may have read a little more than `now_s`.
             if now_s > 0 and now_s - reference_s > max(TOLERATED_S, notice_s):
-                self._store(_SET_BACK_AT, now_s + notice_s)
+                self._store(_STEPPED_AT, now_s + notice_s)
+            elif after and reference_s - now_s > tolerated_s(self):
+                self._store(_STEPPED_AT, reference_s)
             self._set_rate(wall_s + (now_s - reference_s) / self._full_speed, now_s, 0, self._full_speed)
 
-    def set_back_s(self) -> float:
-        """Return the time up to which this clock's readings say nothing, since it stood for a wall clock set back."""
-        return float(_NUMBER.unpack_from(self._page, _SET_BACK_AT)[0])
+    def stepped_s(self) -> float:
+        """Return the time up to which this clock's readings say nothing, since it has stood or jumped."""
+        return float(_NUMBER.unpack_from(self._page, _STEPPED_AT)[0])
 
     @property
     def running(self) -> bool:

@@ -186,7 +186,19 @@ def test_the_clock_tells_every_process_that_it_stands_for_a_step_back(
     monkeypatch.setattr(time, "monotonic", lambda: 7.0)
     MissionClock.create(tmp_path / "clock", 10, start_s).align(lambda: reference_s)
     other = MissionClock.open(tmp_path / "clock")
-    assert (other.now() <= other.set_back_s()) == is_set_back
+    assert (other.now() <= other.stepped_s()) == is_set_back
+
+
+@pytest.mark.parametrize(("ahead_s", "is_told"), [(5, False), (43_200, True)])
+def test_the_clock_tells_of_a_jump_ahead(
+    monkeypatch: pytest.MonkeyPatch, ahead_s: float, is_told: bool
+) -> None:
+    monkeypatch.setattr(time, "monotonic", lambda: 7.0)
+    clock = MissionClock(1, 50)
+    clock.align(lambda: 100)
+    assert clock.stepped_s() < 0
+    clock.align(lambda: 100 + ahead_s)
+    assert (clock.stepped_s() == clock.now()) == is_told
 
 
 @pytest.mark.parametrize("name", ["cluster.toml", "fleet.toml"])

@@ -1,44 +1,70 @@
 import asyncio
 import ctypes
-import threading
+import os
+import signal
+import time
+from collections.abc import Callable
 from contextlib import ExitStack
-from unittest.mock import Mock
 
 import pytest
+import uvloop
 
+from overfly.aio.duties import start_duty
+from overfly.aio.waiting import in_time
 from overfly.ground.network.stand_in import StandIn
-from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S
+from overfly.model.errors import OverflyError
+from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, HUNG_WALL_S, POLL_WALL_S
+from overfly.processes.forks import fork
 from overfly.runtime.layout import lay_out_locally
-from overfly.runtime.node.stand_in import start_stand_in
+from overfly.runtime.node.stand_in import StandInProcess
 from overfly.runtime.node.terrestrial import Terrestrial
 from tests.credentials import identity_of
 from tests.fleets import small
 
 
-def test_a_heartbeat_is_repeated_while_the_main_thread_computes() -> None:
-    heard, ended, stand_in = list[tuple[str, bytes]](), threading.Event(), StandIn(lambda: 0)
+def compute() -> None:
+    until_s = time.monotonic() + CALL_WALL_S
+    while time.monotonic() < until_s:
+        pass
+
+
+def hold_the_interpreters_lock() -> None:
+    ctypes.PyDLL(None).sleep(int(CALL_WALL_S))
+
+
+@pytest.mark.parametrize("work", [compute, hold_the_interpreters_lock])
+def test_a_heartbeat_is_repeated_while_the_station_works(work: Callable[[], None]) -> None:
+    ours, theirs = identity_of("oregon"), identity_of("svalbard")
+
+    async def be_busy(process: StandInProcess) -> None:
+        start_duty(process.run(stand_in := StandIn(lambda: 0), addresses, lambda _: False))
+        while True:
+            await asyncio.sleep(POLL_WALL_S)
+            stand_in.brief(lambda: {"svalbard": b"alive"})
+            work()
+            stand_in.brief(dict)
+
+    async def listen() -> tuple[str, bytes]:
+        heard = asyncio.Queue[tuple[str, bytes]]()
+        Terrestrial("svalbard", addresses, lambda a, b: False, theirs).start(
+            lambda *word: heard.put_nowait(word)
+        )
+        return await in_time(heard.get(), HUNG_WALL_S)
+
     with ExitStack() as held:
         addresses = lay_out_locally(small(), held).addresses("terrestrial")
-        oregon, svalbard = (
-            Terrestrial(name, addresses, lambda a, b: False, identity_of(name))
-            for name in ("oregon", "svalbard")
-        )
+        station = fork("oregon", lambda: uvloop.run(be_busy(StandInProcess("oregon", ours))))
+        held.callback(os.waitpid, station, 0)
+        held.callback(os.kill, station, signal.SIGKILL)
+        assert uvloop.run(listen()) == ("oregon", b"alive")
 
-        async def listen() -> None:
-            svalbard.start(lambda sender, message: heard.append((sender, message)))
-            await asyncio.to_thread(ended.wait)
 
-        listener = threading.Thread(target=asyncio.run, args=[listen()])
-        listener.start()
-        held.callback(listener.join)
-        held.callback(start_stand_in(stand_in, oregon, ended).join)
-        held.callback(ended.set)
-        while not heard:
-            stand_in.brief(lambda: {"svalbard": b"alive"})
-            briefed_wall_s = stand_in.wall_s()
-            while not heard and stand_in.wall_s() < briefed_wall_s + CALL_WALL_S:
-                pass
-    assert set(heard) == {("oregon", b"alive")}
+def test_a_station_does_not_go_on_without_its_stand_in() -> None:
+    process = StandInProcess("oregon", identity_of("oregon"))
+    os.kill(process.pid, signal.SIGKILL)
+    os.waitpid(process.pid, 0)
+    with pytest.raises(OverflyError, match="stand-in has ended"):
+        uvloop.run(process.run(StandIn(lambda: 0), {}, lambda _: False))
 
 
 def test_a_stand_in_that_was_paused_with_its_station_says_nothing_until_it_is_briefed_again() -> None:
@@ -52,15 +78,3 @@ def test_a_stand_in_that_was_paused_with_its_station_says_nothing_until_it_is_br
     assert not stand_in.look()
     wall_s += BEAT_WALL_S
     assert stand_in.look() == {"svalbard": b"new"}
-
-
-@pytest.mark.xfail(strict=True, reason="the stand-in is a thread, and needs the interpreter's lock")
-def test_a_heartbeat_is_repeated_during_one_long_call_that_holds_the_interpreters_lock() -> None:
-    ended, stand_in, network = threading.Event(), StandIn(lambda: 0), Mock()
-    thread = start_stand_in(stand_in, network, ended)
-    hold_the_lock = ctypes.PyDLL(None).sleep
-    stand_in.brief(lambda: {"svalbard": b"alive"})
-    hold_the_lock(int(CALL_WALL_S))
-    ended.set()
-    thread.join()
-    assert network.tell.called

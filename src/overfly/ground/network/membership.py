@@ -88,8 +88,8 @@ class Membership:
         """Whether this is the first start of a new fleet, and nothing has disturbed it. Only the driver can set it."""
         self.unread: Callable[[], Unread] = Unread
         """A driver that queues reports tells through this how far behind it is."""
-        self.set_back_s: Callable[[], float] = lambda: -math.inf
-        """A driver whose clock can be set back tells through this at what time it has last stood for that."""
+        self.stepped_s: Callable[[], float] = lambda: -math.inf
+        """A driver whose clock can be set tells through this at what time it has last stood, or ended a jump."""
 
     def hear(self, beat: Heartbeat) -> None:
         now_s = self._host.now()
@@ -192,12 +192,12 @@ class Membership:
     def has_wrong_clock(self) -> bool:
         """Whether this station's clock stands, or is far ahead of or behind those of most control sites.
 
-        So it is just after it has stood, until heartbeats have shown how it compares.
+        So it is just after it has stood or jumped, until heartbeats have shown how it compares.
         """
         # A heartbeat that seems this old shows that two clocks differ, unless it has waited out a pause.
         far_s = -PATIENCE_WALL_S * self._host.speed
         differing = [s for s in self._sites if s in self.ahead or self._leads_s.get(s, 0) < far_s]
-        return 2 * len(differing) >= len(self._sites) or self._is_within_silence(self.set_back_s())
+        return 2 * len(differing) >= len(self._sites) or self._is_within_silence(self.stepped_s())
 
     def lead_s(self, station: str) -> float:
         """Return by how much the clock of `station` is ahead of this one's, at least: see `clocks.py`."""
@@ -378,7 +378,7 @@ class Membership:
         return sorted(filter(self.hears, self._sites), key=lambda site: site == self.leader)
 
     def _is_recent(self, time_s: float) -> bool:
-        return self._is_within_silence(time_s) and time_s > self.set_back_s()
+        return self._is_within_silence(time_s) and time_s > self.stepped_s()
 
     def _is_within_silence(self, time_s: float) -> bool:
         now_s, speed = self._host.now(), self._host.speed

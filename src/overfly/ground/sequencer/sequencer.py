@@ -89,7 +89,8 @@ class Sequencer:
         self.shards = shards = Shards(host, term, shards_wanted(fleet))
         self.state = state = FleetKeeper(host, fleet, contacts, membership, shards)
         self.term = state.term
-        self.writer = writer = FencedWriter(host.records, term)
+        won_s = host.now()
+        self.writer = writer = FencedWriter(host.records, term, lambda: won_s <= membership.stepped_s())
         self.incidents = incidents = IncidentLog(host, state)
         self.learning = Learning(host, state, writer)
         self.committer = committer = Committer(fleet, contacts, host.planners, self.term, host.now)

@@ -18,6 +18,11 @@ async def until_frozen(pid: int) -> None:
         last, samples = ticks, samples + 1 if ticks is not None and ticks == last else 0
 
 
+def is_stopped(pid: int) -> bool:
+    """Return whether a signal has stopped the process."""
+    return _state_and_ticks(pid)[0] == b"T"
+
+
 def used_ticks(pid: int) -> int | None:
     """Return the processor time that the process has used, or None if it has ended."""
     return _state_and_ticks(pid)[1]

@@ -232,9 +232,6 @@ class StationProcessHost(ProcessHost):
             name, addresses, self.link_faults.cut, self.identity, fleet.sites, message_bytes(fleet)
         )
         self.network.has_retired = lambda node: fleet.has_retired(node, self.now())
-        quiet = Identity(deployment.credentials, name, Rejections(lambda *_, **__: None))
-        self.spare_network = Terrestrial(name, addresses, self.link_faults.cut, quiet)
-        """For the stand-in's thread, which may not write to the event log."""
         self.witness = self.network.witness = Witness(deployment.folders.node(name), deployment.fleet.sites)
 
     def tell(self, station: str, message: bytes) -> None:

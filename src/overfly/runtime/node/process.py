@@ -10,7 +10,6 @@ import itertools
 import os
 import signal
 import socket
-import threading
 import time
 from collections.abc import Callable, Coroutine, Mapping
 from functools import partial
@@ -22,6 +21,7 @@ import uvloop
 from msgspec.structs import replace
 
 from overfly.aio.bridge import awaited
+from overfly.aio.duties import start_duty
 from overfly.api import answer_relayed, make_api
 from overfly.api.backups import backup_routes
 from overfly.api.metrics import Metrics
@@ -40,7 +40,7 @@ from overfly.runtime.clock import hold_sigcont
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, note_first_start
 from overfly.runtime.etcd.links import make_socket_folder, watch_sockets
 from overfly.runtime.etcd.owner import Owner
-from overfly.runtime.joiners import HostVersions
+from overfly.runtime.joiners import Addresses, HostVersions
 from overfly.runtime.layout import Deployment
 from overfly.runtime.migrations.folders import upgrade_files
 from overfly.runtime.node.disk_errors import DISK_ERROR, ending_for_disk_errors
@@ -58,7 +58,7 @@ from overfly.runtime.node.room import make_room_to_start
 from overfly.runtime.node.shard_process import ShardProcessHost
 from overfly.runtime.node.shards import ForkedShards
 from overfly.runtime.node.site_folder import check_site, name_site
-from overfly.runtime.node.stand_in import start_stand_in
+from overfly.runtime.node.stand_in import StandInProcess
 from overfly.runtime.node.step_processes import StepProcesses, fork_step_processes
 from overfly.runtime.node.summoner import Summoner
 from overfly.runtime.node.terrestrial import FROM_SHARD, OFFER, SUMMONS
@@ -66,6 +66,8 @@ from overfly.runtime.overrun import OverrunWatch
 from overfly.runtime.stats import NodeStats, Stat
 from overfly.runtime.supervision import raise_priority
 from overfly.satellite.core import SatelliteCore
+from overfly.security.identity import Identity
+from overfly.security.rejections import Rejections
 from overfly.security.tokens import Tokens
 
 SCRUB_WALL_S = 4.0
@@ -87,7 +89,6 @@ class NodeProcess:
         self._deployment = deployment = replace(deployment, fleet=self._fleet)
         self._name = name
         self._contacts = contacts
-        self._stand_in: threading.Thread | None = None
         self._stats = NodeStats(deployment.folders.stats, deployment.fleet)
 
     def run(self, planner: Proposer, *, founding: bool) -> None:
@@ -106,6 +107,7 @@ class NodeProcess:
         if self._name in self._fleet.sites:
             # Every job depends on a control site, so give sites a higher CPU priority than satellites.
             raise_priority()
+            self._fork_stand_in()
             fork_server = start_fork_server(
                 planner, ShardProcessHost(self._deployment, self._name, self._contacts).run
             )
@@ -113,9 +115,16 @@ class NodeProcess:
             is_new = note_first_start(folder / RECORDS_FOLDER)
             uvloop.run(self._as_site(fork_server, *self._fork_api_process(founding), is_new=is_new))
         elif self._fleet.is_station(self._name):
+            self._fork_stand_in()
             uvloop.run(self._as_station())
         else:
             uvloop.run(self._as_satellite())
+
+    def _fork_stand_in(self) -> None:
+        unlogged = Rejections(lambda *_, **__: None)  # An event file may have only one writer.
+        self._stand_in = StandInProcess(
+            self._name, Identity(self._deployment.credentials, self._name, unlogged)
+        )
 
     async def _as_satellite(self) -> None:
         host = SatelliteProcessHost(self._deployment, self._name, self._contacts)
@@ -250,9 +259,13 @@ class NodeProcess:
                 core.read, core.handle, host.now, time.monotonic, asyncio.get_running_loop().call_soon
             )
             core.membership.unread = self._inbox.unread
-            core.membership.set_back_s = host.clock.set_back_s
+            core.membership.stepped_s = host.clock.stepped_s
             host.network.start(self._inbox.hear)
-            self._stand_in = start_stand_in(core.membership.stand_in, host.spare_network)
+            addresses, is_cut = (
+                Addresses(self._deployment, "terrestrial"),
+                partial(host.link_faults.cut, name),
+            )
+            start_duty(self._stand_in.run(core.membership.stand_in, addresses, is_cut))
         core.is_first_start = not self._stats[name, Stat.BEFORE_S]
         core.start()
         host.follow_world()
@@ -267,8 +280,6 @@ class NodeProcess:
             await asyncio.sleep(ROUND_WALL_S)
             if name in self._fleet.sites:
                 host.clock.extend(self._fleet.sites.index(name))
-            if self._stand_in and not self._stand_in.is_alive():
-                raise RuntimeError("the stand-in has ended")
             host.follow_world()
             host.disk.sync()
             if beat % round(scrub_wall_s / ROUND_WALL_S) == 0:

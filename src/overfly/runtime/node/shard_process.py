@@ -16,7 +16,7 @@ from overfly.aio.rpc import Channel, Message
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.site import shard_core
 from overfly.ground.stream.messages import Direct, ToShard
-from overfly.model.timeouts import BEAT_WALL_S, ROUND_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, ROUND_WALL_S
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.ports import crash_on_loop_errors
@@ -88,6 +88,7 @@ class ShardProcessHost:
     async def _run(self, connection: socket.socket) -> None:
         crash_on_loop_errors(self.crash)
         site, fleet = self._site, self._fleet
+        self._started_s = self.now()
         site.send(Started(os.getpid()))
         try:
             self._core = core = shard_core(self, fleet, self._contacts)
@@ -122,12 +123,22 @@ class ShardProcessHost:
         self._sequencer.close()
         self._following = asyncio.create_task(self._follow(word))
 
+    def _send_unless_stepped(self, stream: ShardStream, message: Message) -> None:
+        """Say nothing that may rest on a wrong time. A shard ends if its clock steps, or had just done so at its start.
+
+        By then the sequencer has shut this site out if its clock is wrong, and so starts the next shard elsewhere.
+        """
+        if self._started_s > self.clock.stepped_s() + CALL_WALL_S * self.speed:
+            stream.send(message)
+        else:
+            asyncio.get_running_loop().call_later(CALL_WALL_S, self.end)
+
     async def _follow(self, summons: Summons) -> None:
         self._peers_frozen_s += self._sequencer.peer_frozen_s
         is_cut = partial(self._link_faults.cut, self.name, summons.leader)
         self._sequencer = stream = ShardStream(self.clock, ToShard, is_cut)
         try:
-            link = self._core.attach(stream.send)
+            link = self._core.attach(partial(self._send_unless_stepped, stream))
             with suppress(OSError):
                 connection = await insisting(partial(self._call, summons.leader))
                 Channel(connection, None).send(summons)

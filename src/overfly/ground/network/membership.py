@@ -8,6 +8,7 @@ not hear, and a site that goes on being named in a station's heartbeats counts t
 that hears no other counts as silent everywhere.
 
 Silence counts only while this station listens. After its loop has been busy, the heartbeats that wait are read first.
+That takes several turns of the loop, which are long if it stays busy. So its ticks are then counted, and not seconds.
 
 A clock that has been set back stands for a while, and then nothing would ever grow old. So whatever was heard until it
 runs again is old at once. The station hears nobody meanwhile, and afterwards it is as if it had been paused.
@@ -33,6 +34,8 @@ from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, LEADER_WALL_S, PATI
 FIRST_BEAT_WALL_S = CALL_WALL_S + SILENT_WALL_S
 """Two sites that have both been up for this long, and have yet to hear each other, are cut off."""
 REPEATS_KEPT = 100
+_SILENT_LOOKS = 2 * round(SILENT_WALL_S / BEAT_WALL_S)
+"""A tick that is on time counts as two looks, and one that ends a lag as one."""
 
 
 class Places(NamedTuple):
@@ -78,6 +81,7 @@ class Membership:
         self._claimant, self._claimed_s = "", -math.inf
         self._led_s = self._served_since_s = self._term_since_s = -math.inf
         self._ticked_s = host.now()
+        self._looks_s = deque([host.now()], maxlen=_SILENT_LOOKS)
         self.stand_in = StandIn(lambda: host.now() / host.speed)
         self._busy_since_s = self._caught_up_s = -math.inf
         self.woke_s = -math.inf
@@ -235,19 +239,20 @@ class Membership:
         """
         self._notice_lag()
         self.speeds.tick(has_woken=not self._is_recent(self._ticked_s))
-        if not self._is_recent(self._ticked_s):
+        if not self._is_awake:
             self.woke_s = self._host.now()
             self.first_tries.trouble(self._host.name)
         self._ticked_s = self._host.now()
+        self._looks_s += [self._ticked_s] * (1 if self.stand_in.is_speaking else 2)
         self.first_tries.tick()
 
     @property
     def has_just_woken(self) -> bool:
-        return self._is_recent(self.woke_s) or not self._is_recent(self._ticked_s)
+        return self._is_recent(self.woke_s) or not self._is_awake
 
     def is_awake_since(self, time_s: float) -> bool:
         """Return whether this station has not been paused since then. It may have been busy."""
-        return self.woke_s <= time_s and self._is_recent(self._ticked_s)
+        return self.woke_s <= time_s and self._is_awake
 
     def hears(self, station: str) -> bool:
         return self._is_recent(self._heard_s.get(station, -math.inf))
@@ -378,7 +383,15 @@ class Membership:
         return sorted(filter(self.hears, self._sites), key=lambda site: site == self.leader)
 
     def _is_recent(self, time_s: float) -> bool:
-        return self._is_within_silence(time_s) and time_s > self.stepped_s()
+        return (self._is_within_silence(time_s) or self._may_be_unread(time_s)) and time_s > self.stepped_s()
+
+    def _may_be_unread(self, heard_s: float) -> bool:
+        """Return whether this station has lagged since then, and looked too seldom to have read a later heartbeat."""
+        return max(self._looks_s[0], self.woke_s) < heard_s < self._caught_up_s and self._is_awake
+
+    @property
+    def _is_awake(self) -> bool:
+        return self._is_within_silence(self._ticked_s) and self._ticked_s > self.stepped_s()
 
     def _is_within_silence(self, time_s: float) -> bool:
         now_s, speed = self._host.now(), self._host.speed

@@ -386,8 +386,9 @@ class Membership:
         return (self._is_within_silence(time_s) or self._may_be_unread(time_s)) and time_s > self.stepped_s()
 
     def _may_be_unread(self, heard_s: float) -> bool:
-        """Return whether this station has lagged since then, and looked too seldom to have read a later heartbeat."""
-        return max(self._looks_s[0], self.woke_s) < heard_s < self._caught_up_s and self._is_awake
+        """Return whether this station still lags, and has looked too seldom since then to have read more."""
+        lags = self._host.now() < self._caught_up_s and self._is_awake
+        return lags and max(self._looks_s[0], self.woke_s) < heard_s
 
     @property
     def _is_awake(self) -> bool:

@@ -38,5 +38,6 @@ def test_a_station_that_lags_again_and_again_counts_its_ticks_and_not_seconds() 
         return membership.hears(other) and other not in membership.unheard()
 
     hears_after(1)
+    host.now.return_value += BEAT_WALL_S / 10
     membership.hear(Heartbeat(other, 0, 0, sent_s=host.now()))
     assert [hears_after(3) for _ in range(9)] == [True] * 7 + [False] * 2

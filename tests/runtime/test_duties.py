@@ -8,6 +8,8 @@ import pytest
 import uvloop
 
 from overfly.aio.duties import start_duty
+from overfly.ground.term import Term
+from overfly.model.errors import Unavailable
 from overfly.runtime.launch.local import until_signalled
 from overfly.runtime.layout import lay_out_locally
 from overfly.runtime.node.ports import crash_on_loop_errors
@@ -56,3 +58,11 @@ def test_a_host_ends_with_the_error_of_a_duty() -> None:
 
     with pytest.raises(KeyError, match="the clock"):
         until_signalled(serve())
+
+
+def test_a_term_ends_if_a_standing_duty_fails_but_not_for_one_errand() -> None:
+    term = Term(0)
+    term.spawn(lambda: fail(Unavailable()))
+    assert term.is_open
+    term.keep(lambda: fail(Unavailable()))
+    assert not term.is_open

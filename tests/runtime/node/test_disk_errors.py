@@ -14,6 +14,7 @@ from unittest.mock import MagicMock, Mock
 import pytest
 
 from overfly.runtime.node import ports
+from overfly.runtime.node.database import BLOBS
 from overfly.runtime.node.disk import LARGE_BYTES
 
 FULL = OSError(errno.ENOSPC, "No space left on device")
@@ -74,3 +75,13 @@ def test_a_disk_that_has_gone_has_no_room(host: ports.ProcessHost, tmp_path: Pat
 def test_a_disk_that_has_gone_is_not_reported_as_full(host: ports.ProcessHost, tmp_path: Path) -> None:
     shutil.rmtree(tmp_path)
     assert host.room().spare_bytes == math.inf
+
+
+@pytest.mark.parametrize("gone", ["", BLOBS], ids=["the whole disk", "the folder of large blobs"])
+def test_a_write_that_finds_its_folder_gone_has_found_damage(
+    host: ports.ProcessHost, tmp_path: Path, capsys: pytest.CaptureFixture[str], gone: str
+) -> None:
+    shutil.rmtree(tmp_path / gone)
+    with pytest.raises(SystemExit):
+        host.disk.put("products", "a", b"", bytes(LARGE_BYTES + 1))
+    assert "its disk is damaged: one of its files is missing" in capsys.readouterr().err

@@ -77,6 +77,7 @@ A database with N times this many pages is checked once in N steps, so larger on
 """
 _CHECKS_PER_READ_AGAIN = 8
 """Unreadable sectors are tried again with one integrity check in this many, since a device may labour over each."""
+_FILE_MISSING = "one of its files is missing"
 _ONE = "FROM blobs WHERE bucket = ? AND key = ?"
 _WITH_DATA = f"SELECT {ROW}, CAST(data AS BLOB) {_ONE}"
 
@@ -234,7 +235,7 @@ class SqliteDisk:
         self.sync()
         with self._guard:
             if self._inodes_now() != self._inodes:
-                raise Damaged("one of its files is missing")
+                raise Damaged(_FILE_MISSING)
             self._empty_log("PASSIVE")  # One bad byte there would lose all later commits.
             with closing(open_from_outside(self._folder, timeout_s=30)) as db:
                 if _totals_of(db) != (self._commits, self._inventory.total):
@@ -274,6 +275,8 @@ class SqliteDisk:
             self._commit()
 
     def _fail(self, error: Exception) -> NoReturn:
+        if isinstance(error, FileNotFoundError):
+            error = Damaged(_FILE_MISSING)
         if not (isinstance(error, Damaged) or is_damage(error)):
             self.on_error(error)
         self._stop(_note_damage(self._folder, error))

@@ -83,6 +83,34 @@ def test_read_errors_at_every_site_lose_no_product_and_raise_no_false_alarm(
     assert not {"product_lost", "archive_lost"} & {event["kind"] for event in stage.all("failure")}
 
 
+@pytest.mark.parametrize("order", [1, -1], ids=["at the first site", "at the second"])
+@pytest.mark.parametrize("ending", ["the errors pass", "the disk is replaced"])
+def test_a_last_copy_that_cannot_be_read_is_reported(
+    stage: Stage, failing: list, order: int, ending: str
+) -> None:
+    product, (holder, erased), sites = downloads(stage), keepers(stage)[::order], stage.world.fleet.sites
+    disk = stage.world.machines[holder].disk
+
+    def missing() -> int:
+        return sum(len(stage.world.machines[site].core.scrubber.missing) for site in sites)
+
+    failing.append(lambda read, bucket, _: read is disk and bucket in (PRODUCTS, PARTS))
+    stage.strike("dropout", erased, for_s=1)
+    stage.run(3 * HOUR_S)
+    alarms = stage.all("failure", kind="product_out_of_reach")
+    assert [(alarm["about"], alarm["jobs"]) for alarm in alarms] == [([holder], ["a"])] and missing() == 1
+    assert f"{holder} cannot read" in stage.ask(erased, "product", "a").reason
+    assert not is_ready(stage, holder) and not stage.all("failure", kind="product_lost")
+    if ending == "the errors pass":
+        failing.clear()
+        stage.run(600)
+        assert {holder, erased} <= set(keepers(stage)) and downloads(stage) == product and not missing()
+    else:
+        stage.strike("dropout", holder, for_s=1)
+        stage.until("failure", kind="product_lost")
+    until_ready(stage, *sites)
+
+
 def test_a_copy_that_stays_unreadable_is_replaced(stage: Stage, failing: list) -> None:
     site = keepers(stage)[0]
     disk, stored = stage.world.machines[site].disk, len(stage.all("stored", node=site))

@@ -40,7 +40,7 @@ _FAILURES = {
     "orbit_changed": "{node} saw that a new orbit had taken away a capture or a contact of its plan ({about})",
     "copy_lost": "{node} saw that a copy of its data was lost ({about})",
     "product_lost": "{node} found that no site has a copy of the product any more",
-    "product_out_of_reach": "{node} found no copy of the product at any site within reach ({about} did not answer)",
+    "product_out_of_reach": "{node} found no copy of the product at any site within reach ({about} may have one)",
     "plan_slipped": "{node} saw that it would be a little later than planned ({about})",
     "step_suspended": "{node} was paused while it should have run a step",
     "admission_held_up": "{node} admitted it after its client had waited through trouble on the ground ({about})",

@@ -3,7 +3,8 @@
 A product is *lost* once every site has said that it lacks one and the same part. A site that then goes down still
 lacks it: only a site that starts can bring a product back, on an old disk. So each site's word holds until it restarts.
 Every site is told of a loss and keeps it up to date, so one that has restarted learns it from any other. If a site is
-down whose word nobody has, the product is only *out of reach*.
+down whose word nobody has, the product is only *out of reach*. So it is if no site that has one of its parts can read it,
+since such errors may pass.
 """
 
 from collections.abc import Iterable, Sequence
@@ -22,20 +23,34 @@ from overfly.model.timeouts import CALL_WALL_S
 
 
 class Absence(NamedTuple):
-    """The finding that the sites which are up have all answered, and do not have all of a product between them."""
+    """The finding that the sites which are up have all answered, and cannot give all of a product between them."""
 
     unreachable: tuple[str, ...]
     """The sites that are down, and may have what is lacking."""
+    unreadable: tuple[str, ...] = ()
+    """The sites that have what is lacking, and cannot read it."""
 
     @property
     def kind(self) -> str:
-        return "product_out_of_reach" if self.unreachable else "product_lost"
+        return "product_out_of_reach" if self.unreachable or self.unreadable else "product_lost"
 
 
 class _Count(codec.Extensible, frozen=True):
     is_here: bytes
     """A byte for each part, 0 or 1."""
     loss: ProductLost | None
+    unreadable: frozenset[int] = frozenset()
+    """The parts that are here, and whose last read gave an error."""
+
+
+def _read_errors(counts: dict[str, _Count]) -> Absence | None:
+    """Return the finding that some part of a product cannot be read by any site that has it, if that is so."""
+
+    def is_readable(part: int) -> bool:
+        return any(count.is_here[part] and part not in count.unreadable for count in counts.values())
+
+    sites = tuple(site for site, count in counts.items() if not all(map(is_readable, count.unreadable)))
+    return Absence((), sites) if sites else None
 
 
 @dataclass(eq=False)
@@ -53,23 +68,25 @@ class Census:
     def forget(self, key: str) -> None:
         self._losses.pop(key, None)
 
-    def answer(self, key: str, is_here: Sequence[bool]) -> Answer:
+    def answer(self, key: str, is_here: Sequence[bool], unreadable: frozenset[int]) -> Answer:
         """Say which parts of a product this site has, and which sites it knows to lack one."""
         if loss := self._losses.get(key):
             loss = replace(
                 loss, boots_s={s: at_s for s, at_s in loss.boots_s.items() if self._holds(s, at_s)}
             )
-        return Answer(200, body=codec.encode(_Count(bytes(is_here), loss)))
+        return Answer(200, body=codec.encode(_Count(bytes(is_here), loss, unreadable)))
 
     async def absence(self, key: str, delivery: Delivery) -> Absence | None:
-        """Ask the sites that are up for a product. Return None if they have all of it, or if any does not answer."""
+        """Ask the sites that are up for a product. Return None if they can read it all, or any does not answer."""
         live = self._membership.live_product_sites()
         counts = await self._counts(live, key, delivery)
         lacking = [i for i in parts_of(delivery) if not any(count.is_here[i] for count in counts.values())]
         if (known := self._losses.get(key)) and known.part not in lacking:
             del self._losses[key]
-        if not lacking or len(counts) < len(live):
+        if len(counts) < len(live):
             return None
+        if not lacking:
+            return _read_errors(counts)
         losses = [count.loss for count in counts.values() if count.loss]
         losses = [loss for loss in losses if loss.delivery == delivery and loss.part in lacking]
         part, boots_s = losses[0].part if losses else lacking[0], dict[str, float]()

@@ -18,7 +18,8 @@ What a round finds lacking is mended several products at a time, and each is tri
 neither a lost message nor a slow copy holds up the others.
 
 A product that no reachable site has is *missing*. Its first site reports it once, and asks for it again once in
-each round. One that has been removed is neither mended nor missing.
+each round. One that only cannot be read is missing too, but is tried as often as any other, since nothing announces
+the end of such errors. One that has been removed is neither mended nor missing.
 
 A site *has its share* once a round has found the whole archive here, and every product that belongs here has come, with
 the same product sites up as are now. Those must be at least two. Until then, losing another disk may lose a product. A
@@ -221,7 +222,7 @@ class Scrubber:
                 fresh.setdefault(absence, []).append(key)
         self._reported = {(key, absence.kind) for key, absence in self.missing.items()}
         for absence, keys in fresh.items():
-            about = list(absence.unreachable)
+            about = [*absence.unreachable, *absence.unreadable]
             self._report(Alarm(self._host.name, absence.kind, about, keys[:MAX_NAMED_JOBS], self._host.now()))
 
     async def _follow(self) -> bool:
@@ -342,6 +343,9 @@ class Scrubber:
                 return places == self._membership.places()
             elif not is_removed:
                 absence = await self._products.absence(key, delivery)
+                if absence and absence.unreadable:
+                    self._note(key, delivery, absence)
+                    return False
                 if absence and await self._products.bring_within_reach(key, delivery, absence):
                     return False
                 # Stop trying only if no site has come or gone meanwhile. One that comes later starts a new round.
@@ -377,7 +381,8 @@ class Scrubber:
         if absence is not None or key in self._crowded_out.short or len(sites) < 2:
             self.short_of_a_copy.add(key)
         if absence is not None:
-            self._given_up[key] = delivery
+            if not absence.unreadable:
+                self._given_up[key] = delivery
             if sites[:1] == [name]:
                 self.missing[key] = absence
             if absence.unreachable and name in self._membership.usual_sites(key, delivery.sites):

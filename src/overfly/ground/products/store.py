@@ -148,12 +148,15 @@ class ProductStore:
         if request.purpose == "count":
             if self.uploads and self.uploads.has_receipt(key, delivery):
                 spawn(self._is_uploaded(key, delivery))  # The caller has not found it there.
-            is_here = [
-                self.shelf.fault(key, delivery, index) in (None, Fault.UNREADABLE)
-                or bool(self.loose.of_part(key, delivery, index))
+            faults = {
+                index: fault
                 for index in parts_of(delivery)
-            ]
-            return self.census.answer(key, is_here)
+                if (fault := self.shelf.fault(key, delivery, index))
+                and not self.loose.of_part(key, delivery, index)
+            }
+            unreadable = frozenset(index for index, fault in faults.items() if fault is Fault.UNREADABLE)
+            is_here = [index in unreadable or index not in faults for index in parts_of(delivery)]
+            return self.census.answer(key, is_here, unreadable)
         data = self.read(key, delivery, request.part, is_to_keep=request.purpose == "copy")
         return Answer(404) if data is None else Answer(200, body=data)
 

@@ -221,6 +221,8 @@ class JobService:
             reason = (
                 "no site that holds this product could send it just now; ask again, here or at another site"
             )
+        elif absence.unreadable:
+            reason = f"{', '.join(absence.unreadable)} cannot read this product, and no other site within reach has it"
         elif absence.unreachable:
             reason = (
                 f"no site within reach has this product, and {', '.join(absence.unreachable)} cannot be asked"

@@ -5,11 +5,16 @@ from pathlib import Path
 
 import pytest
 
+from overfly.ground.network.messages import Cancel
+from overfly.ground.shard.shard import Shard
 from overfly.ground.site import SiteCore
+from overfly.ground.stream.messages import Answered, Call
 from overfly.model.future import Future
 from overfly.model.job import Answer
 from overfly.model.outage import PlannedOutage
+from overfly.model.ports import sleep
 from overfly.model.preconditions import ADMISSION_VERSION, OUTAGES_VERSION
+from overfly.model.timeouts import LEADER_WALL_S
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_outages import answer
 from tests.simulation.test_trail import BO, depose
@@ -124,6 +129,32 @@ def test_a_try_that_was_given_up_cancels_nothing(tmp_path: Path) -> None:
 
     assert answer(stage, slow.service.cancel("a", BO, has_gone)).code == 503
     assert not stage.record("a").ended
+
+
+@pytest.mark.parametrize("held_in", ["its site", "its shard"])
+def test_a_cancellation_does_not_outlive_its_try(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, held_in: str
+) -> None:
+    """The shard is behind with its work. One that is frozen would be replaced."""
+    shard_answers = Shard._answer
+
+    async def answer_late(shard: Shard, call: Call) -> Answered:
+        if held_in == "its shard" and isinstance(call.call, Cancel) and not asked.done:
+            await sleep(slow.host, stall_s)
+        return await shard_answers(shard, call)
+
+    monkeypatch.setattr(Shard, "_answer", answer_late)
+    stage, slow, other = two_sites(tmp_path)
+    client, stall_s = GivenUp(), 1.1 * LEADER_WALL_S * slow.host.speed
+    asked = slow.service.cancel("a", BO, client.is_waiting)
+    stage.run(10)
+    if held_in == "its shard":
+        client.wake()
+    stage.run(stall_s)
+    client.wake()
+    stage.run(600)
+    assert answer(stage, asked).code == 503 and not stage.record("a").ended
+    assert answer(stage, other.service.cancel("a", BO)).code == 200
 
 
 def test_a_try_that_was_given_up_accepts_no_later_loss_of_the_archive(tmp_path: Path) -> None:

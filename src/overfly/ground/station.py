@@ -13,7 +13,7 @@ from overfly.dtn.index import Held
 from overfly.ground.network import messages as msg
 from overfly.ground.network.border import vetted
 from overfly.ground.network.calls import Calls
-from overfly.ground.network.clocks import shifted, tolerated_s
+from overfly.ground.network.clocks import DatedTry, shifted, tolerated_s
 from overfly.ground.network.membership import Membership, Places
 from overfly.ground.network.outbox import Outbox
 from overfly.ground.network.repeat_clock import ToldClocks
@@ -88,7 +88,7 @@ class StationCore(Agent):
         self.products.shelf.load()
 
     def tell(self, station: str, message: msg.Message) -> None:
-        if isinstance(message, msg.Admit | msg.DryRun) and (lead_s := self.membership.lead_s(station)) > 0:
+        if isinstance(message, DatedTry) and (lead_s := self.membership.lead_s(station)) > 0:
             message = shifted(message, lead_s)
         self.host.tell(station, msg.encode(message))
 
@@ -109,7 +109,7 @@ class StationCore(Agent):
             return None
         if isinstance(message, msg.Heartbeat):
             self._compare_clocks(message)
-        elif isinstance(message, msg.Admit | msg.DryRun) and (lead_s := self.membership.lead_s(sender)) > 0:
+        elif isinstance(message, DatedTry) and (lead_s := self.membership.lead_s(sender)) > 0:
             message = shifted(message, -lead_s)
         return message if sender not in self.membership.ahead and self.awaits(sender, message) else None
 

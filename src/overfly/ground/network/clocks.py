@@ -10,10 +10,12 @@ it bears, less the time of its arrival. No delay can make that too much, and equ
 
 from msgspec.structs import replace
 
-from overfly.ground.network.messages import Admit, DryRun
+from overfly.ground.network.messages import Admit, Cancel, DryRun
 from overfly.model.messages import SKEW_S
 from overfly.model.ports import Clock
 from overfly.model.timeouts import PATIENCE_WALL_S, SILENT_WALL_S
+
+DatedTry = Admit | DryRun | Cancel
 
 TOLERATED_S = 5 * SKEW_S
 
@@ -27,7 +29,7 @@ def tolerated_s(clock: Clock) -> float:
     return max(TOLERATED_S, SILENT_WALL_S * clock.speed)
 
 
-def shifted(request: Admit | DryRun, by_s: float) -> Admit | DryRun:
+def shifted(request: DatedTry, by_s: float) -> DatedTry:
     """Return a client's try as it would be dated by a clock that is `by_s` ahead."""
     names = ("received_s", "until_s", "tried_s")
     times_s = {name: getattr(request, name, None) for name in names}

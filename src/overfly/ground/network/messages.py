@@ -353,6 +353,8 @@ class Cancel(Request, frozen=True):
     key: str
     by: str
     """Who asks, for the audit trail."""
+    until_s: float = math.inf
+    """When the try is over. It is not carried out after that."""
 
 
 Purpose = Literal["client", "copy", "count"]

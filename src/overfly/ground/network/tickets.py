@@ -11,6 +11,7 @@ after it has read its clock. So every change keeps this order:
 For the leader's decisions, the note is a `Ticket`. Any old one is safe, so a site uses the last that it has. If that is
 overtaken, the leader sends a new one, and the site goes back to the second step. For the tokens, the note is the
 length of their audit trail. For a cancellation it is the job's record, since a key is never used twice.
+A submission or a cancellation is also dropped once the time of its try is over.
 
 An operator's client can take the note itself, which needs no sign of life: see `model/preconditions.py`.
 """

@@ -160,9 +160,10 @@ class JobService:
             return status
         if record.ended:
             return answer_cancel(record)
+        until_s = self._host.now() + LEADER_WALL_S * self._host.speed
         if not await is_waiting():  # The job may be one that was submitted after this try was given up.
             return UNSURE
-        return await self._calls.ask_leader(LEADER_WALL_S, Cancel, key, who.signature)
+        return await self._calls.ask_leader(LEADER_WALL_S, Cancel, key, who.signature, until_s)
 
     @answered
     async def history(self, key: str, who: Principal, *, or_captures: bool = False) -> JobHistory | Answer:

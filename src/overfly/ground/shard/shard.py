@@ -114,14 +114,14 @@ class Shard:
             case msg.Admit():
                 answer = await self.submissions.answer(call, asked.crowded_s)
             case msg.Cancel():
-                answer = await self._cancel(call.key, call.by)
+                answer = await self._cancel(call.key, call.by, call.until_s)
             case msg.AskRuns():
                 controller = self.jobs.controllers.get(call.key)
                 answer = Answer(200, body=encode(controller.telemetry.runs() if controller else ()))
         return said.Answered(answer)
 
-    async def _cancel(self, key: str, by: str) -> Answer:
-        if key in self.jobs.controllers:
+    async def _cancel(self, key: str, by: str, until_s: float) -> Answer:
+        if key in self.jobs.controllers and self._host.now() < until_s:
             return answer_cancel(await self.jobs.cancel(key, by))
         record = (await self.link.ask(said.Find(key))).record
         if record is None or not record.ended:

@@ -11,6 +11,9 @@ On Kestrel, both pieces had given their slots to spares, and the ends of the con
 **Fix.** The repair is made as before, but where such a cause is possible the nodes are only suspects: see `ground/jobs/suspects.py`. They are blamed once one is seen to have failed,
 or when the deadline is near and nothing else explains the loss. A break that points to nobody names the makers of what is missing, and the sites that commanded them.
 
+A job with a limit on cloud waits 2 s for the mask's verdict, which may be in the same pass, before it is repaired on suspicion.
+At first, other shards were not told to doubt the suspects' copies. `test_a_new_shard_knows_all_that_the_others_do_of_the_fleet` showed that.
+
 Blaming only on evidence would be simpler. But in a sparse fleet the evidence can come after the deadline, and a lost message leaves none, so a job could be late with no event.
 
 **No bug.** A restart of the whole fleet logs `plan_broken` for each job whose satellites had their commands, and have lost them. A job whose commands were still held back gets none.

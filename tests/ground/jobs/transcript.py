@@ -175,4 +175,5 @@ def _in_words(action: act.Action) -> str:
         act.ExtendStorage: "extend storage",
         act.MarkLogged: "mark logged",
         act.Close: "close",
+        act.DoubtCopies: "doubt copies",
     }[type(action)]

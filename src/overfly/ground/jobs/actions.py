@@ -36,6 +36,12 @@ SetbackKind = (
 """The kinds of `failure` event that ground control logs for a job. `setbacks.py` says when."""
 
 
+class DoubtCopies(Struct):
+    """Have the other shards doubt the copies at nodes that are only suspects, as they do at those that are blamed."""
+
+    nodes: tuple[str, ...]
+
+
 class LogFailure(Struct):
     """Log that a failure of these nodes has set the job back."""
 
@@ -143,6 +149,7 @@ class Close(Struct):
 Action = (
     Log
     | LogFailure
+    | DoubtCopies
     | SendToSatellite
     | SendToStation
     | IfStillLeading

@@ -39,7 +39,7 @@ from overfly.ground.jobs.suspects import SAFE_MARGIN_S
 from overfly.ground.records.schema import LiveJob
 from overfly.model.history import Repair
 from overfly.model.job import JobRecord
-from overfly.model.messages import EXPIRY_S
+from overfly.model.messages import EXPIRY_S, SKEW_S
 from overfly.model.plan import Output
 from overfly.model.refusals import Refusal
 from overfly.planning.problem.horizon import HORIZON_S
@@ -191,6 +191,9 @@ class Replanner:
         request = RequestPlan(cause, self.blamed, Terms(live.plan))
         if not causes or not causes <= self._state.losses(live.plan).about:
             self._setbacks.notice_break(cause, self.blamed, estimate, live)
+            if self._setbacks.suspects.take_turn_to_listen(estimate, live):
+                self._reviews.wait(SKEW_S, then_review=True)
+                return None
         captures = sum(task.target is not None for task in live.plan.tasks)
         if is_delayed and self._may_hold(live, causes) and live.plan.delivery_s <= record.due_s:
             request = request.on(Terms(live.plan, record.due_s - live.unseen_s))

@@ -14,7 +14,7 @@ from collections.abc import Collection, Sequence
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.job_estimate import JobEstimate
 from overfly.ground.estimation.telemetry import JobTelemetry
-from overfly.ground.jobs.actions import Action, LogFailure, SetbackKind
+from overfly.ground.jobs.actions import Action, DoubtCopies, LogFailure, SetbackKind
 from overfly.ground.jobs.failures import Cause, Oversize
 from overfly.ground.jobs.suspects import SAFE_MARGIN_S, Suspects
 from overfly.ground.network.stations import sites_for_pieces
@@ -78,7 +78,8 @@ class Setbacks:
             on_the_ground = state.sites | state.troubled_since(frozenset(), live.revisions[-1].at_s)
             about = estimate.makers(estimate.missing_steps()) | on_the_ground
         if self.suspects.hold(about, estimate, live):
-            state.notes.blame(about)  # Their copies are in doubt all the same.
+            state.notes.blame(about)
+            self._actions.append(DoubtCopies(tuple(sorted(about))))
         else:
             self.log(kind, about, live)
 

@@ -22,6 +22,10 @@ SAFE_MARGIN_S = 300
 """A plan that delivers this long before the deadline meets it, unless something else goes wrong."""
 
 
+def _has_cloud_limit(live: LiveJob) -> bool:
+    return any(step.max_cloud_percent is not None for step in live.job.steps)
+
+
 class Suspects:
     def __init__(self, state: FleetState, telemetry: JobTelemetry, record: JobRecord, live: LiveJob) -> None:
         """Take over the suspects of an earlier leader's repairs, unless it has logged a setback."""
@@ -31,6 +35,8 @@ class Suspects:
         self._broke_s = {node: repair.at_s for repair in repairs for node in repair.about}
         """When a break last pointed to each suspect."""
         self._is_explained = False
+        self._listened_in = 0
+        """The revision of the plan for whose break a mask's verdict has been waited for."""
 
     def hold(self, nodes: Collection[str], estimate: JobEstimate, live: LiveJob) -> bool:
         """Take the `nodes` that a break points to. Return whether they are only suspects, and not to be blamed yet."""
@@ -43,7 +49,7 @@ class Suspects:
             or self._state.performance.spread > 0
             or bool(telemetry.oversize_mb)
             or any(detour.is_late for detour in telemetry.detours.values())
-            or any(step.max_cloud_percent is not None for step in live.job.steps)
+            or _has_cloud_limit(live)
             or estimate.awaits_a_maker
         )
         if may_be_innocent:
@@ -58,6 +64,14 @@ class Suspects:
         telemetry = self._telemetry
         is_slow = telemetry.given_up_for_variation() or any(r.behind for r in telemetry.satellites.values())
         return math.inf if self._is_explained or is_slow or telemetry.cloudy else self._last_s
+
+    def take_turn_to_listen(self, estimate: JobEstimate, live: LiveJob) -> bool:
+        """Return whether to wait for word of cloud, which may be in the same pass. Each plan waits once."""
+        may_be_cloudy = self._broke_s and estimate.awaits_a_maker and _has_cloud_limit(live)
+        if not may_be_cloudy or self._listened_in == live.plan.revision:
+            return False
+        self._listened_in = live.plan.revision
+        return True
 
     def to_blame(self, *, is_last_chance: bool) -> list[str]:
         """Return the suspects if it is time to blame them, and forget them then."""

@@ -82,6 +82,7 @@ class LiveJobs:
         shards.serve(said.Close, self._close)
         shards.serve(said.Confirm, lambda _: writer.check())
         shards.hear(said.SetBack, self._set_back)
+        shards.hear(said.Doubted, self._doubted)
         shards.hear(said.Evidence, lambda word: incidents.reported(word.failures, word.key, word.from_s))
         shards.hear(said.Erred, lambda word: self.log_bug(word.key, word.bug))
         shards.hear(said.Unfollow, self._unfollow)
@@ -140,6 +141,9 @@ class LiveJobs:
         self.usage.forget(word.key)
         self.usage.discount(word.key)
         self.leave_unfollowed(job.record, job.live, word.bug)
+
+    def _doubted(self, word: said.Doubted) -> None:
+        self._state.publish(Blamed(dict.fromkeys(word.nodes, word.at_s)))
 
     def _set_back(self, word: said.SetBack) -> None:
         self.saved[word.key].is_set_back = True

@@ -203,6 +203,8 @@ class JobRunner:
                 self.link.send(
                     said.SetBack(key, action.kind, tuple(action.about), first_try_s, self._host.now())
                 )
+            case act.DoubtCopies():
+                self.link.send(said.Doubted(action.nodes, self._host.now()))
             case act.AnswerCancellations():
                 self._endings[key].resolve(controller.record)
             case act.RequestPlan() | act.ExtendStorage():

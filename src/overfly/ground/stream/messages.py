@@ -242,6 +242,13 @@ class Echo(Request[None], frozen=True):
     """Is answered as soon as it is read."""
 
 
+class Doubted(Message, frozen=True):
+    """Says that a job's plan has broken at these nodes, although none of them is known to have failed."""
+
+    nodes: tuple[str, ...]
+    at_s: float
+
+
 class SetBack(Message, frozen=True):
     """Says that the nodes in `about` have set a job back, by a cause that has struck since `from_s`."""
 
@@ -387,6 +394,7 @@ ToSequencer = (
     | Undecided
     | Revert
     | SetBack
+    | Doubted
     | Evidence
     | Erred
     | Unfollow

@@ -28,6 +28,7 @@ import uvloop
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.runtime.etcd.address import MemberAddress
+from overfly.runtime.etcd.links import _Pipe
 from overfly.runtime.etcd.member import Member
 from overfly.runtime.etcd.records import EtcdRecords
 from overfly.security.identity import Identity
@@ -79,6 +80,19 @@ def lose_large_packets(switch: Path, ports: Container[int] = range(1 << 16)) -> 
     asyncio.StreamWriter.write = write_or_lose
 
 
+def filter_tunnels(switch: Path) -> None:
+    """Raft's own traffic passes through no `StreamWriter`."""
+    plain, stuck = _Pipe.data_received, WeakSet[_Pipe]()
+
+    def pass_or_lose(pipe: _Pipe, data: bytes) -> None:
+        if len(data) > 1400 and pipe._other.get_extra_info("ssl_object") and switch.exists():
+            stuck.add(pipe)
+        if pipe not in stuck:
+            plain(pipe, data)
+
+    _Pipe.data_received = pass_or_lose
+
+
 async def main(root: Path, name: str, founding: bool) -> None:
     fail_reads(root / name, root / "unreadable")
     lose_large_packets(root / f"{name}.narrow")
@@ -86,6 +100,7 @@ async def main(root: Path, name: str, founding: bool) -> None:
     asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, asked.set)
     setup = msgspec.json.decode((root / "setup.json").read_bytes(), type=Setup)
     lose_large_packets(root / f"{name}.filtered", {member.peer_port for member in setup.members})
+    filter_tunnels(root / f"{name}.filtered")
     index = {member.name: i for i, member in enumerate(setup.members)}
     with (root / "sides").open("r+b") as file:
         sides = mmap.mmap(file.fileno(), 0)

@@ -20,7 +20,8 @@ from overfly.model import codec
 from overfly.model.backup import Snapshot
 from overfly.model.errors import Gone, InputError
 from overfly.model.expiry import Horizon
-from overfly.model.job import JobRecord
+from overfly.model.history import JobHistory
+from overfly.model.job import Job, JobRecord, Step
 from overfly.model.listing import Change
 from overfly.model.ports import UNCLAIMED
 from overfly.runtime.cluster import credentials
@@ -77,6 +78,21 @@ def test_a_backup_keeps_a_removal_from_before_or_after_its_snapshot(tmp_path: Pa
     assert fates(backup, tmp_path / "a", Leftovers(), "archived", "recent") == ["deleted", None]
     backup = take_backup(Removing(horizon_s=6, is_shown=is_shown), tmp_path / "expired")
     assert fates(backup, tmp_path / "b", Leftovers(), "archived", "recent") == ["expired", "expired"]
+
+
+def test_a_backup_keeps_the_captures_of_a_job_that_has_expired_before_it_was_archived(tmp_path: Path) -> None:
+    captures = (Step("cap", "capture", lat=52, lon=4),)
+
+    class Expired(Api):
+        def history(self, key: str, *, or_captures: bool = False) -> JobHistory:
+            if key != "recent":
+                return super().history(key)
+            if not or_captures:
+                raise Gone
+            return replace(super().history(key), job=Job(key, captures))
+
+    saved = take_backup(Expired(), tmp_path / "backup").recent_jobs()
+    assert [job.history.job.steps for job in saved if job.history.record.key == "recent"] == [captures]
 
 
 def tombstone(record: JobRecord) -> dict[str, bytes]:

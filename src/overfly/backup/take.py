@@ -201,7 +201,7 @@ class _Copier:
             try:
                 known = self._histories[record.key] = self._client.history(record.key)
             except Gone:
-                return bare_history(record)
+                known = self._client.history(record.key, or_captures=True)
         return replace(known, record=record)
 
     def _copy_product(self, record: JobRecord, horizon: Horizon) -> None:

@@ -90,9 +90,12 @@ class JobCalls(Connection):
         """Cancel a job. Raises `Refused` if it has already ended in another way."""
         return self._ask(JobRecord, "DELETE", job_path(key))
 
-    def history(self, key: str) -> JobHistory:
-        """Return a job's history: its steps, its latest plan, and why the plan changed."""
-        return self._ask(JobHistory, "GET", f"{job_path(key)}/history")
+    def history(self, key: str, *, or_captures: bool = False) -> JobHistory:
+        """Return a job's history: its steps, its latest plan, and why the plan changed.
+
+        If the job has expired, raise `Gone`, or with `or_captures` return only where and when it captured.
+        """
+        return self._ask(JobHistory, "GET", f"{job_path(key)}/history" + "?or_captures=true" * or_captures)
 
     def latency(self, span_s: float = DEFAULT_SPAN_S, until_s: float | None = None) -> LatencyReport:
         """Split the latency of the jobs delivered in the `span_s` before `until_s`, or before now, by its causes."""

@@ -18,6 +18,7 @@ On 132 other jobs, which played no part in the choice, failures fell from two to
 
 **What is left.** The two jobs that still fail each have three steps, of which the first takes over an hour. After one cut, the hours of sunlight that are left allow no wider slots. That first cut cannot be avoided, since the energy beyond a job's
 slots may be promised to a job of which the satellite has yet to hear.
+Since then, later slots [are lengthened once the slow step has ended](bugs/later-slots-were-known-to-be-short.md).
 
 **Cost.** Up to six more searches for each repair of a job that has had a cut, where a late job had up to nine and others none. Such a job holds longer slots.
 That was too dear on Kestrel, so a job that is on time [now gets them only if it has idle time](repairs-in-a-crowded-queue.md).

@@ -25,20 +25,17 @@ def test_lone_pieces_cost_no_other_job_its_capture(tmp_path: Path, monkeypatch: 
         assert not stage.all("failure", kind="store_full")
 
 
-@known_issue_with_control("after one cut, the sunlight that is left allows no wider slots")
-def test_an_idle_fleet_delivers_a_job_of_three_long_steps_that_a_battery_cuts_short(
+@known_issue_with_control("after one cut, the planner finds no slots that are long enough in the time left")
+def test_an_idle_fleet_delivers_a_job_whose_later_step_is_slower_than_the_one_that_was_cut_short(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_triggered: bool
 ) -> None:
-    """The control has no cuts, and shows that there was time for the job."""
+    """The control has no cuts. It shows that there was time for the job, but not that there was after its first cut."""
     monkeypatch.setitem(ALL_SHAPES, "hungry", OWN_SHAPES["hungry"])
     if not is_triggered:
         monkeypatch.setattr(Battery, "fits_the_margin", lambda *_: True)
     steps = ("s0", "capture"), ("s1", "mosaic", "s0"), ("s2", "mosaic", "s1"), ("s3", "mosaic", "s2")
-    asked, endings = job("a", *steps, size_mb=16_000, deadline_s=5400), []
-    for factor in (4, 4.1):
-        slow = Variation(1, step_time=(factor, factor))
-        stage = Timed(tmp_path / str(factor), "hungry", [(200, asked)], variation=slow)
-        stage.run(8 * 3600)
-        endings.append(stage.record("a").status)
+    asked = job("a", *steps, size_mb=15_234, lon=-146, deadline_s=5400)
+    stage = Timed(tmp_path, "hungry", [(200, asked)], variation=Variation(7, step_time=(3.43, 4.9)))
+    stage.run(8 * 3600)
     with promised():
-        assert set(endings) == {"delivered"}, endings
+        assert stage.record("a").status == "delivered"

@@ -417,3 +417,21 @@ def test_an_idle_fleet_without_crosslinks_delivers_a_job_that_is_cut_short_twice
     stage = Timed(tmp_path, "hungry-passes-only", [(2000, asked)], variation=Variation(17, step_time=(2, 3)))
     stage.run(7 * HOUR_S)
     assert stage.all("delivered")
+
+
+@pytest.mark.parametrize("is_triggered", [True, False], ids=["cuts", "control"])
+def test_an_idle_fleet_delivers_a_job_of_three_long_steps_that_a_battery_cuts_short(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_triggered: bool
+) -> None:
+    """The control has no cuts, and shows that there was time for the job."""
+    monkeypatch.setitem(ALL_SHAPES, "hungry", OWN_SHAPES["hungry"])
+    if not is_triggered:
+        monkeypatch.setattr(Battery, "fits_the_margin", lambda *_: True)
+    steps = ("s0", "capture"), ("s1", "mosaic", "s0"), ("s2", "mosaic", "s1"), ("s3", "mosaic", "s2")
+    asked, endings = job("a", *steps, size_mb=16_000, deadline_s=5400), []
+    for factor in (4, 4.1):
+        slow = Variation(1, step_time=(factor, factor))
+        stage = Timed(tmp_path / str(factor), "hungry", [(200, asked)], variation=slow)
+        stage.run(8 * 3600)
+        endings.append(stage.record("a").status)
+    assert set(endings) == {"delivered"}, endings

@@ -120,6 +120,11 @@ class JobTelemetry:
                 self.detours[detour.key] = detour
         return True
 
+    def ends_after_cuts_s(self) -> dict[Output, float]:
+        """Return when each attempt ended that has completed a step which was once cut short."""
+        ends_s = self.ends_s.items() if self.cut_short_s else ()
+        return {o: end_s for o, end_s in ends_s if o.step in self.cut_short_s and o in self.made}
+
     def is_dropped(self, output: Output) -> bool:
         return output in self.dropped or output in self.called_off or output.attempt == NO_ATTEMPT
 

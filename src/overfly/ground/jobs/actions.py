@@ -90,6 +90,8 @@ class Terms(Struct, frozen=True):
     """
     full_s: dict[str, float] = {}
     """The stores that the plan must do without, since other data is in their room, and from when it needed that."""
+    took_s: dict[str, float] = {}
+    """How long slow steps have taken. All that has not begun is planned afresh, with slots for steps as slow."""
 
 
 class RequestPlan(Struct):

@@ -341,6 +341,7 @@ class JobController:
             self._commands.send(holder, word)
         self._retakes.reported(report.cloudy, plan)
         self._reviews.reported(event, plan, has_turned_up=self._attempts.revival.notice_turned_up(node, plan))
+        self._reviews.is_wanted |= self._replanner.has_new_measure
         return True
 
     # While the job is under way

@@ -53,6 +53,7 @@ class PlanRequests:
         if asked.terms.caution == "slack" and estimate.is_behind and (slack_s := self.slack_s(record, live)):
             estimate = JobEstimate(self._state, basis, self._telemetry, Outlook(leaving, slack_s=slack_s))
         progress = self.progress(live, estimate)
+        progress = replace(progress, cut_short_s=progress.cut_short_s | asked.terms.took_s)
         # Avoid nodes that are only suspected or busy, unless they hold the job's data or have its steps waiting.
         in_use = {copy.node for copy in progress.copies}
         in_use |= {task.node for task in basis.tasks if task.output.step in progress.waiting}
@@ -73,7 +74,7 @@ class PlanRequests:
             due_s,
             avoid,
             progress,
-            aim="improve" if asked.cause == "improved" else "deliver",
+            aim="improve" if asked.cause == "improved" or asked.terms.took_s else "deliver",
             broken=broken,
             cloudy_s=self._retakes.cloudy_s(),
         )

@@ -8,6 +8,7 @@
 | `plan_broken` | the product would come late, or never | there is one; on old news of a node, only if it is on time |
 | `copy_lost` | a protected output is down to one holder: see `copies.py` | there is one |
 | `plan_broken` | other data has overstayed in room that the plan needs | it keeps the job on time |
+| `plan_broken` | a slow step has shown that later slots are too short: see `planning/slow_steps.py` | there is one |
 | `outage` | the plan needs a node during its announced outage | it keeps the job on time |
 | `improved` | after a repair, a node or a lost output is back, or a step began early | it is clearly sooner |
 
@@ -43,6 +44,7 @@ from overfly.model.messages import EXPIRY_S
 from overfly.model.plan import Output
 from overfly.model.refusals import Refusal
 from overfly.planning.problem.horizon import HORIZON_S
+from overfly.planning.slow_steps import needs_longer_slots, taken_s
 
 
 class GiveUp(NamedTuple):
@@ -80,12 +82,19 @@ class Replanner:
         self._reviews, self._requests = reviews, requests
         self._settling: Settling | None = None
         self._stall = _Stall()
+        self._measured: set[Output] = set()
+        """The attempts whose time the later slots have been held against."""
         self.blamed: list[str] = []
         """The nodes that are blamed for the latest setback."""
 
     @property
     def is_stalled(self) -> bool:
         return self._stall.since_s is not None
+
+    @property
+    def has_new_measure(self) -> bool:
+        """Whether a step that was cut short has run to its end, and no review has seen how long it took."""
+        return not self._measured.issuperset(self._telemetry.ends_after_cuts_s())
 
     # The review
 
@@ -104,6 +113,7 @@ class Replanner:
             self._if_cloudy,
             self._if_broken,
             lambda *_: for_room,
+            self._if_slots_are_short,
             self._if_outage_ahead,
             self._if_good_news,
         )
@@ -255,6 +265,18 @@ class Replanner:
         terms = Terms(live.plan, by_s, full_s={word.store: word.from_s for word in words})
         return RequestPlan("plan_broken", sorted(blamed), terms) if words else None
 
+    def _if_slots_are_short(self, record: JobRecord, live: LiveJob) -> Decision:
+        """Request longer slots, once, if a step that was cut short has ended and was slower than they allow for."""
+        if not self.has_new_measure:
+            return None
+        state, ends_s = self._state, self._telemetry.ends_after_cuts_s()
+        self._measured.update(ends_s)
+        took_s, last_s = taken_s(state.fleet, live.plan, ends_s), record.due_s + self._policy.grace_s
+        is_short = needs_longer_slots(state.fleet, live.job, live.plan, took_s, state.now_s, last_s)
+        if not is_short or live.plan.delivery_s <= record.due_s:
+            return None
+        return RequestPlan("plan_broken", self.blamed, Terms(live.plan, took_s=took_s))
+
     def _if_outage_ahead(self, record: JobRecord, live: LiveJob) -> Decision:
         """Request a repair if a planned outage would break the plan.
 
@@ -305,7 +327,7 @@ class Replanner:
         if refusal is None:
             self._reviews.wait(self._policy.min_gap_s, then_review=True)
             return None
-        if asked.cause == "outage" or asked.terms.full_s:
+        if asked.cause == "outage" or asked.terms.full_s or asked.terms.took_s:
             return self._first_decision(record, live, self._if_good_news)
         if asked.fallbacks:
             return asked.on(*asked.fallbacks)

@@ -16,9 +16,11 @@ from overfly.simulation.machine import Machine
 from overfly.workloads.faults import Kind
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_archive import until_archived
+from tests.simulation.test_capture_terms import asking
 from tests.simulation.test_ground_processing import merging_on_the_ground, two_tiles
 from tests.simulation.test_removals import holders, remove, result
 from tests.swarm.removing import with_settings
+from tests.weather.files import write_grib
 
 RESERVE_BYTES = 1_000_000
 NOT_A_BYTE = -RESERVE_BYTES / 2
@@ -194,6 +196,20 @@ def test_a_station_writes_no_output_that_has_no_room(tmp_path: Path, disks: Disk
     assert not stage.all("stored", node=join.node, step="join")
 
 
+def test_a_look_that_was_settled_for_is_not_masked_again_where_there_is_no_room(
+    tmp_path: Path, disks: Disks
+) -> None:
+    asked = chain(deadline_s=3000, if_cloudy="deliver_best", lon=-120, size_mb=40)
+    weather = f'grib = "{write_grib(tmp_path / "weather.grib2", {0: 60, 12: 60})}"\nforecast_skill = 0'
+    stage = Stage(tmp_path, asking(asked, lat=44, max_cloud_percent=5), shape="ground", weather=weather)
+    stage.until("replanned", cause="cloudy")
+    mask = stage.plan("a").tasks[1]
+    assert stage.world.fleet.is_station(mask.node) and stage.all("stored", node=mask.node, step="cap")
+    disks.leave(stage, NOT_A_BYTE, mask.node)
+    stage.run(3 * 3600)
+    assert stage.record("a").status == "delivered" and len(stage.all("failure", kind="store_full")) == 1
+
+
 def test_a_job_is_refused_if_only_its_product_would_fit_the_stations(tmp_path: Path, disks: Disks) -> None:
     stage = Stage(tmp_path, chain("first"), shape="ground")
     until_archived(stage)
@@ -216,6 +232,19 @@ def test_a_surplus_copy_goes_and_is_made_again_for_the_next_outage(tmp_path: Pat
         stage.run(SETTLING_S)
         assert set(holders(stage)) == set(sites[:copies])
     stage.keeps_every_promise()
+
+
+def test_a_lower_number_of_copies_deletes_no_stand_ins_copy(tmp_path: Path) -> None:
+    with with_settings("product_copies = 3"):
+        stage, sites = delivered(tmp_path)
+    until_archived(stage)
+    stage.strike("dropout", sites[0])
+    stage.run(SETTLING_S)
+    assert set(holders(stage)) == set(sites[1:4])
+    for name in sites[1:]:
+        site(stage, name).membership.copies = 2
+    stage.run(2 * SETTLING_S)
+    assert set(holders(stage)) == set(sites[1:4])
 
 
 def with_a_surplus_copy(folder: Path) -> tuple[Stage, list[str]]:

@@ -7,7 +7,7 @@ ledger shows, and that relays still have their trails. A guess that has proved w
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import TRIES, JobTelemetry
 from overfly.ground.records.schema import LiveJob
-from overfly.model.plan import Copy, Output, Plan, Progress
+from overfly.model.plan import Copy, Output, Progress
 
 
 class Precautions:
@@ -34,7 +34,7 @@ class Precautions:
         The nodes in `blamed` have broken it. Once one relay has lacked its trail, others are likely to be as full.
         """
         self._note_silent(live, blamed)
-        self._note_full(live.plan)
+        self._note_full(live)
         guessed = (copy for copy in live.plan.copies if (copy.output, copy.node) in self._guessed)
         self.trusts_trail = self.trusts_trail and not any(map(self._was_shed, guessed))
         self._guessed.update((copy.output, copy.node) for _, copy in progress.trail)
@@ -106,13 +106,14 @@ class Precautions:
             self._silent_s = dict.fromkeys(silent, last[0].at_s) | self._silent_s
         self._silent_s = {node: s for node, s in self._silent_s.items() if state.detector.heard_s(node) < s}
 
-    def _note_full(self, plan: Plan) -> None:
+    def _note_full(self, live: LiveJob) -> None:
         """Note the nodes that have dropped a step, and by their latest word still have no room for its output.
 
         The ledger does not know of other jobs' pieces that are stranded there on their way.
         """
-        state, fleet = self._state, self._state.fleet
-        dropped, cloudy = self._telemetry.dropped - self._telemetry.made, self._telemetry.cloudy.keys()
+        state, fleet, plan = self._state, self._state.fleet, live.plan
+        dropped = self._telemetry.dropped - self._telemetry.made
+        cloudy = {look for look in self._telemetry.cloudy if look.step not in live.settled}
         # A mask that has found too much cloud did not lack room, and its satellite may hold the look to settle for.
         for task in (
             t for t in plan.tasks if t.output in dropped and cloudy.isdisjoint((t.output, *t.inputs))

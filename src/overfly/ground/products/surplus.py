@@ -95,9 +95,9 @@ class Surplus:
             return []
         order = membership.all_sites(key, delivery.sites)
         earlier = list(filter(membership.hears, order[: order.index(host.name)]))
-        sites = (await self._products.census.holders(earlier, key, delivery))[: membership.copies]
+        sites = (await self._products.census.holders(earlier, key, delivery))[: self._most_copies]
         # A large product takes longer to read than a call waits, and is then vouched for without another reading.
-        for _ in range(delivery.part_count if len(sites) == membership.copies else 0):
+        for _ in range(delivery.part_count if len(sites) == self._most_copies else 0):
             places, by_s = membership.places(), host.now() + LEADER_WALL_S * host.speed
             asked = [self._calls.ask(site, CALL_WALL_S, ReplicateProduct, key, delivery) for site in sites]
             codes = {(await answer).code for answer in asked}

@@ -59,7 +59,7 @@ def test_a_forecast_is_in_the_audit_trail(given: Stage) -> None:
 
 
 def test_a_forecast_is_among_the_entries_that_a_restore_brings_back(given: Stage) -> None:
-    snapshot = answer(given, spawn(_snapshot(given.world.machines[given.leader()].core, (), "")))
+    snapshot = answer(given, spawn(_snapshot(given.world.machines[given.leader()].core, "")))
     assert snapshot.versions[_FORECAST] == given.world.cluster.get(_FORECAST).value
 
 
@@ -80,6 +80,14 @@ def test_a_setting_that_another_site_changes_just_then_deposes_no_leader(
     assert len(answer(given, service(given).trail(TrailQuery())).entries) == 3
     given.keeps_every_promise()
     assert len(given.all("elected")) == 1
+
+
+def test_a_forecast_that_is_all_in_the_past_changes_nothing(given: Stage, tmp_path: Path) -> None:
+    before = answer(given, service(given).forecast())
+    forecast = read_forecast_file(str(tmp_path / "weather.grib2"), "", given.world.fleet.epoch, 0)
+    said = answer(given, service(given).set_forecast(replace(forecast, times_s=(0.0, 1.0))))
+    assert said.code == 422 and "give a newer forecast" in said.reason
+    assert answer(given, service(given).forecast()) == before
 
 
 def test_a_stored_forecast_that_cannot_be_used_counts_as_none(given: Stage) -> None:

@@ -3,8 +3,8 @@
 A product is *lost* once every site has said that it lacks one and the same part. A site that then goes down still
 lacks it: only a site that starts can bring a product back, on an old disk. So each site's word holds until it restarts.
 Every site is told of a loss and keeps it up to date, so one that has restarted learns it from any other. If a site is
-down whose word nobody has, the product is only *out of reach*. So it is if no site that has one of its parts can read it,
-since such errors may pass.
+down whose word nobody has, the product is only *out of reach*. So it is if no site that has one of its parts can read
+it, since such errors may pass.
 """
 
 from collections.abc import Iterable, Sequence

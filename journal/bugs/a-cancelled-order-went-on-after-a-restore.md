@@ -4,10 +4,8 @@
 
 **How it showed.** An order's parts were waiting for their quota when a backup was taken, and the order was then cancelled. After a restore without disks, the desk submitted them.
 
-**Cause.** A restore that cannot be sure of the latest records failed the jobs under way and paused the standing orders, but let waiting parts go on. Such a part may also have been delivered since, and would then be made twice.
+**Cause.** The backup is the same whether or not the order is cancelled afterwards. So a restore from it alone must treat both alike, as with a product that was deleted since.
 
-**Fix.** A family of the records now names how its entries are halted. After such a restore, or an accepted loss, waiting parts are given up. The desk adopts the job of any that has one, and fails the others with a reason. `overfly restore` names the orders.
+**A fix that was undone.** `c8ac79ff` gave up all waiting parts after such a restore. That failed every acknowledged order that was waiting, and broke `test_the_commands_place_follow_edit_and_cancel_orders_and_a_restore_keeps_them`. An unwanted product, made once, is the lesser harm. An analyst's order also waits until the operator has given its owner a token again.
 
-**Tests.** `test_an_order_that_was_cancelled_since_the_backup_makes_no_job_after_a_restore` and `test_a_waiting_part_goes_on_only_from_records_that_are_current`.
-
-**Cost.** Waiting parts of orders that nobody had cancelled fail too, and must be ordered again. With most sites' disks nothing changes.
+**Test.** `test_an_order_that_was_cancelled_since_the_backup_makes_no_job_after_a_restore` is an expected failure. With most sites' disks, the order stays cancelled.

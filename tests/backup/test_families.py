@@ -16,7 +16,7 @@ from overfly.ground.records.loss import records_after_loss
 from overfly.ground.records.schema import BACKED_UP, EXPIRY, HEAD, OWNERLESS, Head
 from overfly.model import codec, preconditions
 from overfly.model.backup import Snapshot
-from overfly.orders.order import Order, Part, StandingOrder
+from overfly.orders.order import StandingOrder
 from overfly.orders.recipes import Terms
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, write_first_copy
 from overfly.runtime.etcd.owner import OWNER, write_owner
@@ -37,19 +37,8 @@ def watch(status: str) -> bytes:
     )
 
 
-def order(status: str) -> bytes:
-    now, parts = datetime(2027, 1, 4, tzinfo=UTC), (Part("port.1", status, (0, 0, 1, 1), 1),)
-    return codec.encode(Order("port", "under_way", "ada", "mosaic", Terms(), "", now, now, parts))
-
-
 SAVED = {ORIGINS: b"old", HOOK: b"old", WATCH: watch("active"), "fleet/denied-passes": b"old"}
-LATER = {
-    ORIGINS: b"new",
-    WATCH: watch("cancelled"),
-    ORDER: order("accepted"),
-    AREA: b"new",
-    "fleet/forecast": b"new",
-}
+LATER = {ORIGINS: b"new", WATCH: watch("cancelled"), ORDER: b"new", AREA: b"new", "fleet/forecast": b"new"}
 DOUBTED = {HOOK: b"old", WATCH: watch("paused"), "fleet/denied-passes": b"old"}
 
 
@@ -93,8 +82,8 @@ def test_most_sites_disks_bring_every_later_change_and_removal(tmp_path: Path) -
 
 
 def test_fewer_disks_bring_their_changes_but_no_permission(tmp_path: Path) -> None:
-    lose(tmp_path / "lost", most() - 1, SAVED | {ORDER: order("accepted")})
-    assert restored(tmp_path) == DOUBTED | {ORDER: order("accepted")}
+    lose(tmp_path / "lost", most() - 1, SAVED | {ORDER: b"new"})
+    assert restored(tmp_path) == DOUBTED | {ORDER: b"new"}
 
 
 def test_most_sites_are_counted_by_the_lost_fleet_and_not_by_the_new(tmp_path: Path) -> None:
@@ -110,10 +99,10 @@ def test_a_backup_alone_brings_back_no_permission(tmp_path: Path, has_older_disk
 
 
 def test_a_second_restore_has_the_orders_of_both_eras_and_the_settings_of_the_later(tmp_path: Path) -> None:
-    only_earlier = {"desk/books/order/other": order("accepted")}
-    lose(tmp_path / "lost first", most(), SAVED | {ORDER: order("waiting"), AREA: b"tiles"} | only_earlier)
-    lose(tmp_path / "lost second", most(), {ORDER: order("delivered")}, era=5)
-    assert restored(tmp_path) == {ORDER: order("delivered"), WATCH: watch("paused")} | only_earlier
+    only_earlier = {"desk/books/order/other": b"old"}
+    lose(tmp_path / "lost first", most(), SAVED | {ORDER: b"under way", AREA: b"tiles"} | only_earlier)
+    lose(tmp_path / "lost second", most(), {ORDER: b"ended"}, era=5)
+    assert restored(tmp_path) == {ORDER: b"ended", WATCH: watch("paused")} | only_earlier
 
 
 def test_disks_that_an_accepted_loss_has_emptied_take_nothing_from_the_backup(tmp_path: Path) -> None:
@@ -129,18 +118,6 @@ def test_an_accepted_loss_keeps_no_permission() -> None:
     old = SAVED | {EXPIRY: b"", OWNERLESS: b"", "tokens": b""}
     records = records_after_loss(old, small().sites[0], {}, small(), 20, time.time())
     assert settings_in(records) == DOUBTED | {OWNERLESS: b""} and "tokens" not in records
-
-
-@pytest.mark.parametrize("how", ["most disks", "few disks", "accepted loss"])
-def test_a_waiting_part_goes_on_only_from_records_that_are_current(tmp_path: Path, how: str) -> None:
-    old = {ORDER: order("waiting")}
-    lose(tmp_path / "lost", most() - (how == "few disks"), old)
-    records = (
-        records_after_loss(old, small().sites[0], {}, small(), 20, 5) if "loss" in how else restored(tmp_path)
-    )
-    before, after = (codec.decode(it[ORDER], Order) for it in (old, records))
-    assert after.wants(after.parts[0]) == (how == "most disks")
-    assert replace(after, parts=(replace(after.parts[0], reason=None, is_given_up=False),)) == before
 
 
 def test_every_key_of_the_records_has_its_family() -> None:

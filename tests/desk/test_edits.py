@@ -8,22 +8,17 @@ import httpx
 import pytest
 from starlette.types import Receive, Scope, Send
 
-from overfly.aio.bridge import awaited
 from overfly.api.waiting import IS_WAITING
 from overfly.desk import progress
 from overfly.desk.app import make_app
 from overfly.desk.books import news_prefix
 from overfly.ground.network.tickets import always_waiting
-from overfly.ground.records.trail import search
-from overfly.model.future import spawn
 from overfly.model.principal import Principal
-from overfly.model.trail import TrailQuery
 from overfly.orders.order import Order, StandingOrder
 from overfly.orders.parts import Cut
 from overfly.orders.webhook import Webhook
 from tests.desk.test_clerk import HOUR_S, NO_ROOM, add_webhooks, periods, place, place_standing, played
 from tests.desk.world import EPOCH, World
-from tests.runtime.memory_records import MemoryRecords
 
 WATCH = "/v1/standing-orders/watch"
 
@@ -215,20 +210,3 @@ async def test_an_orders_job_is_cancelled_in_the_name_of_whoever_cancelled_the_o
     await ask(world, "DELETE", path)
     await world.play(HOUR_S)
     assert signatures == {"cy"}
-
-
-@played
-async def test_a_cancellation_has_one_entry_in_the_audit_trail_though_it_ends_no_job() -> None:
-    world = World()
-    world.stop(*"abc")
-    await place(world, "port", 1)
-    await place_standing(world, "FREQ=YEARLY")
-    for path in 2 * ["/v1/orders/port", WATCH]:
-        await ask(world, "DELETE", path)
-    records = MemoryRecords()
-    records.entries = {entry.key: entry for entry in world.state.changed("", 0)}
-    entries = (await awaited(spawn(search(records, TrailQuery())))).entries
-    assert [(it.by, it.action, it.subject) for it in entries] == [
-        ("ada", "standing_order_cancelled", "watch"),
-        ("ada", "order_cancelled", "port"),
-    ]

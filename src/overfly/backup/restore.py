@@ -84,8 +84,8 @@ class Restored(Struct, frozen=True):
     """In a cluster, the hosts to which a restored folder must be copied."""
     is_current: bool = False
     """Whether the records of most control sites were read, so that no order or setting since the backup is lost."""
-    halted: tuple[str, ...] = ()
-    """The orders and standing orders that make no more jobs, because they may have been cancelled since."""
+    paused: tuple[str, ...] = ()
+    """The standing orders that were paused, because they may have been cancelled since."""
     has_dropped_destinations: bool = False
     """Whether the origins to which webhooks may post were left out, because some may have been forbidden since."""
     store_folders: tuple[str, ...] = ()
@@ -229,7 +229,7 @@ def _fill(
         tuple(token.holder.name for token in kept),
         tuple(token.holder.name for token in dropped),
         is_current=since.later.is_current,
-        halted=tuple(carried.halted),
+        paused=tuple(carried.paused),
         has_dropped_destinations=bool(carried.withheld),
         store_folders=tuple(since.store_folders),
     )

@@ -221,10 +221,10 @@ def _what_was_done(restored: "Restored", data: Path) -> Iterator[str]:
             "Some of these surviving folders could not be read, and what only they had is left out: "
             f"{_named(restored.damaged)}."
         )
-    if restored.halted:
+    if restored.paused:
         yield (
-            f"These orders may have been cancelled since: {_named(restored.halted)}. So their parts that were still "
-            "waiting fail, and the standing orders among them are paused until their owners resume them."
+            "These standing orders are paused until their owners resume them, because they may have been cancelled "
+            f"since: {_named(restored.paused)}."
         )
     if restored.has_dropped_destinations:
         yield (

@@ -2,11 +2,11 @@
 
 - An entry is written to the records in the same commit as the change that it tells of. So there is no change without
   its entry, and no entry without its change.
-- The trail has seven topics. Each numbers its own entries and keeps the latest `KEPT`, since a new entry takes the key
+- The trail has six topics. Each numbers its own entries and keeps the latest `KEPT`, because a new entry takes the key
   of the one that is `KEPT` older. So the records do not grow, and a flood of cancellations pushes out nothing else.
 - A topic has one writer at a time: the leader, or whoever wins a compare-and-swap.
 - The actions of an `Act` are fixed, since every release must be able to read them. A new action is an `AnyEntry`, and
-  goes in the topic `settings`, unless analysts can do it.
+  goes in the topic `settings`.
 """
 
 import math
@@ -18,7 +18,7 @@ from msgspec import Struct
 from overfly.model import codec
 from overfly.model.codec import Extensible
 
-Topic = Literal["tokens", "cancellations", "operations", "backups", "deletions", "settings", "orders"]
+Topic = Literal["tokens", "cancellations", "operations", "backups", "deletions", "settings"]
 TOPICS: tuple[Topic, ...] = get_args(Topic)
 FixedAction = Literal[
     "token_added",
@@ -42,8 +42,6 @@ Action = Literal[
     "forecast_given",
     "passes_denied",
     "denial_withdrawn",
-    "order_cancelled",
-    "standing_order_cancelled",
 ]
 TOPIC_OF: dict[str, Topic] = {
     "token_added": "tokens",
@@ -64,8 +62,6 @@ TOPIC_OF: dict[str, Topic] = {
     "forecast_given": "settings",
     "passes_denied": "settings",
     "denial_withdrawn": "settings",
-    "order_cancelled": "orders",
-    "standing_order_cancelled": "orders",
 }
 KEPT = 10_000
 MAX_SUBJECT = 200

@@ -109,9 +109,8 @@ def order_routes(desk: Desk) -> APIRouter:
     async def cancel(request: Request, key: str) -> Response:
         """Cancel an order. It is `cancelling` until all of its jobs have ended, and delivered parts are kept."""
         order = await requests.find(desk, Order, key, request)
-        act = requests.act_of(desk, request, "order_cancelled", order.key, await desk.ground.now())
         await requests.require_waiting(request)
-        await books.change(Order, order.key, lambda it: progress.cancelling(it, act.by), act)
+        await books.change(Order, order.key, lambda it: progress.cancelling(it, holder_of(request).signature))
         if (order := await requests.find(desk, Order, key, request)).status not in (
             "cancelling",
             "cancelled",

@@ -1,7 +1,6 @@
 """What the desk's routes do alike: read a request, check who may see what, and work out an order's ground."""
 
 import hashlib
-from datetime import datetime
 from typing import TypeVar
 
 import msgspec
@@ -23,7 +22,6 @@ from overfly.model.future import spawn
 from overfly.model.job import ErrorBody
 from overfly.model.job_format import MAX_LOOKS
 from overfly.model.principal import Principal
-from overfly.model.trail import Action, AnyEntry
 from overfly.orders.order import Order, OrderRequest, StandingOrder
 from overfly.orders.parts import Cut
 from overfly.orders.recipes import Terms, at_resolution, job_over
@@ -65,12 +63,6 @@ async def find(desk: Desk, kind: type[AnyOrder], segment: str, request: Request)
     if not holder_of(request).may_see(found):
         raise HTTPException(403, f"the key {key!r} belongs to somebody else's order")
     return found
-
-
-def act_of(desk: Desk, request: Request, action: Action, subject: str, now: datetime) -> AnyEntry:
-    return AnyEntry(
-        (now - desk.ground.fleet.epoch).total_seconds(), holder_of(request).signature, action, subject
-    )
 
 
 def identity_of(asked: OrderRequest) -> tuple[str, str]:

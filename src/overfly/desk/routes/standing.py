@@ -106,9 +106,8 @@ def standing_routes(desk: Desk) -> APIRouter:
             await requests.require_waiting(request)
             new = replace(old, status="cancelled", next=None, ended=old.ended or now)
             periods = (it for it in books.all(Order) if it.standing == old.key and not it.ended)
-            act = requests.act_of(desk, request, "standing_order_cancelled", old.key, now)
-            ending = ((order, progress.cancelling(order, act.by)) for order in periods)
-            if await books.swap((old, new), *ending, act=act if old.status != new.status else None):
+            by = holder_of(request).signature
+            if await books.swap((old, new), *((order, progress.cancelling(order, by)) for order in periods)):
                 return as_json(200, new)
 
     return routes

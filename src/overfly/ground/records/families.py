@@ -11,7 +11,10 @@ from enum import Enum, auto
 from operator import attrgetter
 from typing import Literal, NamedTuple
 
-from overfly.ground.records import halting, schema
+from msgspec.structs import replace
+
+from overfly.ground.records import schema
+from overfly.model import codec
 from overfly.model.backup import DESK
 
 
@@ -22,12 +25,11 @@ class Fate(Enum):
     Records that an accepted loss has set back may lack the whole family, which then comes from an earlier era.
     """
     GATHERED = auto()
-    """As `KEPT`, with whatever only an earlier era has, since it was acknowledged there.
-
-    What does not come from records that are current may have been cancelled since, so it is halted: see `halting.py`.
-    """
+    """As `KEPT`, with whatever only an earlier era has, since it was acknowledged there."""
     IF_CURRENT = auto()
     """It permits something, and may have been taken away. So it is kept only from records that are current."""
+    PAUSED = auto()
+    """As `GATHERED`, but what is active is paused, unless it comes from records that are current."""
     DROPPED = auto()
     REBUILT = auto()
     """The new era works it out from all that is left."""
@@ -43,8 +45,6 @@ class Family(NamedTuple):
     """The part of a backup that has it. `desk` and `versions` take any entries as they are."""
     in_restore: Fate
     in_loss: Fate
-    halted: Callable[[bytes], bytes | None] | None = None
-    """Halts an entry under the first prefix, if that would go on to make jobs."""
 
 
 _JOBS = schema.JOB, schema.HISTORY, schema.TOMBSTONE, schema.HEAD, schema.SEGMENT, schema.DIGEST
@@ -81,16 +81,8 @@ FAMILIES = (
     # A webhook posts nothing without its destination.
     Family((DESK + "books/webhook/", DESK + "cursor/", DESK + "news/"), "desk", Fate.KEPT, Fate.KEPT),
     Family((DESK + "books/destinations/",), "desk", Fate.IF_CURRENT, Fate.IF_CURRENT),
-    Family(
-        (DESK + "books/order/", DESK + "area/order/"), "desk", Fate.GATHERED, Fate.GATHERED, halting.given_up
-    ),
-    Family(
-        (DESK + "books/standing/", DESK + "area/standing/"),
-        "desk",
-        Fate.GATHERED,
-        Fate.GATHERED,
-        halting.paused,
-    ),
+    Family((DESK + "books/order/", DESK + "area/order/"), "desk", Fate.GATHERED, Fate.KEPT),
+    Family((DESK + "books/standing/", DESK + "area/standing/"), "desk", Fate.PAUSED, Fate.PAUSED),
 )
 _LONGEST_FIRST = sorted(((p, it) for it in FAMILIES for p in it.prefixes), key=lambda pair: -len(pair[0]))
 _UNDECLARED = Family(("",), None, Fate.DROPPED, Fate.KEPT)
@@ -100,8 +92,13 @@ class Carried(NamedTuple):
     records: dict[str, bytes]
     withheld: list[str]
     """The keys of the permissions that were left out."""
-    halted: list[str]
-    """The names of what was halted."""
+    paused: list[str]
+    """The names of what was paused."""
+
+
+class _Pausable(codec.Extensible, frozen=True):
+    key: str
+    status: str
 
 
 def is_declared(key: str) -> bool:
@@ -135,7 +132,7 @@ def _carry(
         for key, value in records.items():
             family, name = _place_of(key)
             fate, is_sure = fate_of(family), is_current and not age
-            if fate is Fate.GATHERED:
+            if fate in (Fate.GATHERED, Fate.PAUSED):
                 chosen = source_of.setdefault((family, name), age)
             else:
                 chosen = source_of.setdefault((family, ""), age if is_set_back else 0)
@@ -144,10 +141,10 @@ def _carry(
             if fate is Fate.IF_CURRENT and not is_sure:
                 carried.withheld.append(key)
                 continue
-            halt = None if is_sure or not key.startswith(family.prefixes[0]) else family.halted
-            if halt and (halted := halt(value)):
-                value = halted
-                carried.halted.append(name)
+            is_doubtful = fate is Fate.PAUSED and not is_sure and key.startswith(family.prefixes[0])
+            if is_doubtful and (thing := codec.decode(value, _Pausable)).status == "active":
+                value = codec.encode(replace(thing, status="paused"))
+                carried.paused.append(thing.key)
             carried.records[key] = value
     return carried
 

@@ -30,7 +30,9 @@ class RaftPaths:
 
     async def run(self, answering: Container[str]) -> None:
         await asyncio.gather(*(self._watch(other, answering) for other in self._others))
-        await asyncio.Event().wait()  # A lone site has no paths, and its member ends with the first of its duties.
+        await (
+            asyncio.Event().wait()
+        )  # A lone site has no paths, and its member ends with the first of its duties.
 
     async def _watch(self, other: MemberAddress, answering: Container[str]) -> None:
         while True:

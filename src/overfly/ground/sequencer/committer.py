@@ -110,8 +110,8 @@ class Committer:
             return False
         ledger, rows = self.ledger, np.concatenate(list(map(self.ledger.unpack, change)))
         if self.flight.limits.memory_s:
-            nodes = (ledger.resources.node[some[:, tl.RESOURCE]] for some in (old_rows, rows))
-            if (np.intersect1d(*nodes) < self._satellites).any():
+            old_nodes, nodes = (ledger.resources.node[some[:, tl.RESOURCE]] for some in (old_rows, rows))
+            if (np.intersect1d(old_nodes, nodes) < self._satellites).any():
                 return True
         new = rows[:, None]
         is_then = (new[..., tl.START] < old_rows[:, tl.END]) & (old_rows[:, tl.START] < new[..., tl.END])

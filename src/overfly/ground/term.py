@@ -71,22 +71,17 @@ class Term:
 
     def keep(self, duty: Callable[[], Awaitable[None]]) -> None:
         """As `spawn`, for a duty that nobody asks for again. If it fails the term ends, and the next starts it anew."""
+        self.spawn(duty, fatal=(Deposed, Unavailable))
 
-        async def or_resign() -> None:
-            try:
-                await duty()
-            except Unavailable:
-                self.resign()
-
-        self.spawn(or_resign)
-
-    def spawn(self, work: Callable[[], Awaitable[None]]) -> None:
-        """Run the coroutine function `work` in the background. If it raises `Deposed`, resign the leadership."""
+    def spawn(
+        self, work: Callable[[], Awaitable[None]], fatal: tuple[type[Exception], ...] = (Deposed,)
+    ) -> None:
+        """Run the coroutine function `work` in the background. If it raises a `fatal` error, resign the leadership."""
 
         async def guarded() -> None:
             try:
                 await work()
-            except Deposed:
+            except fatal:
                 self.resign()
             except Unavailable:
                 pass  # Only a read has failed. The node that needed its result will ask again.

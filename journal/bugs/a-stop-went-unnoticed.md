@@ -9,7 +9,7 @@ If the upgrade's file had other nodes, all satellites went back to their first o
 
 **Fix.** The records keep a description of the last leader's fleet file. If the world has changed, the next leader gives every node the file's hardware, and retires the nodes that had joined if the file leaves them out.
 Until that record exists, a leader goes by the world in its host's `status.json`, and a restore by that in the lost fleet's folders.
-Where the first orbits are not known, an update holds unless the new file's elements have a later epoch.
+Where the first orbits are not known, an update holds unless the new file's elements have a later epoch. New elements leave planned manoeuvres in place, which they used to erase.
 
 The records alone cannot tell the upgrade with a new file from the upgrade with the old one, since they have the same bytes in both. So the tests' set-up now tells the hosts which file they ran on.
 

@@ -189,3 +189,13 @@ def test_a_stop_whose_file_leaves_out_a_node_that_had_joined_retires_it(
     start_on(stage, first, with_stores(first, 70_000) if is_stop else first)
     stage.run(1000)
     assert (joiner in stage.ground_control.state.fleet.retired) == is_stop
+
+
+def test_fresh_elements_in_a_stops_file_leave_a_planned_burn(tmp_path: Path) -> None:
+    flight = Flight(tmp_path)
+    satellite, *others = (new := flight.world.fleet.first).satellites
+    old = Outlook(replace(new, satellites=(replace(satellite, raan_deg=77), *others)), Almanac())
+    planned, _ = old.updated(Update(flight.draft(0, 0, 0.01), 0, (flight.draft(0, 30_000, 5),)), 0, 0)
+    flight.world.cluster.commit({}, first_orbits_entry(planned), ())
+    inherit(flight, old.fleet, *planned.almanac.versions)
+    assert flight.degrees(0, 29_999, 30_000) == [0, 5]

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from overfly.dtn.almanac_keeper import AlmanacKeeper
 from overfly.ground.records.schema import VERSION
 from overfly.ground.records.trail import search
-from overfly.ground.sequencer.updates import Outlook
+from overfly.ground.sequencer.updates import Outlook, Update
 from overfly.ground.sequencer.version_records import first_orbits_entry, writes_for
 from overfly.model.almanac import Almanac, FleetVersion
 from overfly.model.fleet import Fleet

@@ -8,6 +8,7 @@ not hear, and a site that goes on being named in a station's heartbeats counts t
 that hears no other counts as silent everywhere.
 
 Silence counts only while this station listens. After its loop has been busy, the heartbeats that wait are read first.
+That takes several turns of the loop, which are long if it stays busy. So its ticks are then counted, and not seconds.
 
 A clock that has been set back stands for a while, and then nothing would ever grow old. So whatever was heard until it
 runs again is old at once. The station hears nobody meanwhile, and afterwards it is as if it had been paused.
@@ -33,6 +34,8 @@ from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, LEADER_WALL_S, PATI
 FIRST_BEAT_WALL_S = CALL_WALL_S + SILENT_WALL_S
 """Two sites that have both been up for this long, and have yet to hear each other, are cut off."""
 REPEATS_KEPT = 100
+_SILENT_LOOKS = 2 * round(SILENT_WALL_S / BEAT_WALL_S)
+"""A tick that is on time counts as two looks, and one that ends a lag as one."""
 
 
 class Places(NamedTuple):
@@ -78,6 +81,7 @@ class Membership:
         self._claimant, self._claimed_s = "", -math.inf
         self._led_s = self._served_since_s = self._term_since_s = -math.inf
         self._ticked_s = host.now()
+        self._looks_s = deque([host.now()], maxlen=_SILENT_LOOKS)
         self.stand_in = StandIn(lambda: host.now() / host.speed)
         self._busy_since_s = self._caught_up_s = -math.inf
         self.woke_s = -math.inf
@@ -88,8 +92,8 @@ class Membership:
         """Whether this is the first start of a new fleet, and nothing has disturbed it. Only the driver can set it."""
         self.unread: Callable[[], Unread] = Unread
         """A driver that queues reports tells through this how far behind it is."""
-        self.set_back_s: Callable[[], float] = lambda: -math.inf
-        """A driver whose clock can be set back tells through this at what time it has last stood for that."""
+        self.stepped_s: Callable[[], float] = lambda: -math.inf
+        """A driver whose clock can be set tells through this at what time it has last stood, or ended a jump."""
 
     def hear(self, beat: Heartbeat) -> None:
         now_s = self._host.now()
@@ -192,12 +196,12 @@ class Membership:
     def has_wrong_clock(self) -> bool:
         """Whether this station's clock stands, or is far ahead of or behind those of most control sites.
 
-        So it is just after it has stood, until heartbeats have shown how it compares.
+        So it is just after it has stood or jumped, until heartbeats have shown how it compares.
         """
         # A heartbeat that seems this old shows that two clocks differ, unless it has waited out a pause.
         far_s = -PATIENCE_WALL_S * self._host.speed
         differing = [s for s in self._sites if s in self.ahead or self._leads_s.get(s, 0) < far_s]
-        return 2 * len(differing) >= len(self._sites) or self._is_within_silence(self.set_back_s())
+        return 2 * len(differing) >= len(self._sites) or self._is_within_silence(self.stepped_s())
 
     def lead_s(self, station: str) -> float:
         """Return by how much the clock of `station` is ahead of this one's, at least: see `clocks.py`."""
@@ -235,19 +239,20 @@ class Membership:
         """
         self._notice_lag()
         self.speeds.tick(has_woken=not self._is_recent(self._ticked_s))
-        if not self._is_recent(self._ticked_s):
+        if not self._is_awake:
             self.woke_s = self._host.now()
             self.first_tries.trouble(self._host.name)
         self._ticked_s = self._host.now()
+        self._looks_s += [self._ticked_s] * (1 if self.stand_in.is_speaking else 2)
         self.first_tries.tick()
 
     @property
     def has_just_woken(self) -> bool:
-        return self._is_recent(self.woke_s) or not self._is_recent(self._ticked_s)
+        return self._is_recent(self.woke_s) or not self._is_awake
 
     def is_awake_since(self, time_s: float) -> bool:
         """Return whether this station has not been paused since then. It may have been busy."""
-        return self.woke_s <= time_s and self._is_recent(self._ticked_s)
+        return self.woke_s <= time_s and self._is_awake
 
     def hears(self, station: str) -> bool:
         return self._is_recent(self._heard_s.get(station, -math.inf))
@@ -378,7 +383,16 @@ class Membership:
         return sorted(filter(self.hears, self._sites), key=lambda site: site == self.leader)
 
     def _is_recent(self, time_s: float) -> bool:
-        return self._is_within_silence(time_s) and time_s > self.set_back_s()
+        return (self._is_within_silence(time_s) or self._may_be_unread(time_s)) and time_s > self.stepped_s()
+
+    def _may_be_unread(self, heard_s: float) -> bool:
+        """Return whether this station still lags, and has looked too seldom since then to have read more."""
+        lags = self._host.now() < self._caught_up_s and self._is_awake
+        return lags and max(self._looks_s[0], self.woke_s) < heard_s
+
+    @property
+    def _is_awake(self) -> bool:
+        return self._is_within_silence(self._ticked_s) and self._ticked_s > self.stepped_s()
 
     def _is_within_silence(self, time_s: float) -> bool:
         now_s, speed = self._host.now(), self._host.speed

@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import math
 import os
 import sqlite3
 import sys

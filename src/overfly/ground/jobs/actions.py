@@ -36,6 +36,12 @@ SetbackKind = (
 """The kinds of `failure` event that ground control logs for a job. `setbacks.py` says when."""
 
 
+class DoubtCopies(Struct):
+    """Have the other shards doubt the copies at nodes that are only suspects, as they do at those that are blamed."""
+
+    nodes: tuple[str, ...]
+
+
 class LogFailure(Struct):
     """Log that a failure of these nodes has set the job back."""
 
@@ -90,6 +96,8 @@ class Terms(Struct, frozen=True):
     """
     full_s: dict[str, float] = {}
     """The stores that the plan must do without, since other data is in their room, and from when it needed that."""
+    took_s: dict[str, float] = {}
+    """How long slow steps have taken. All that has not begun is planned afresh, with slots for steps as slow."""
 
 
 class RequestPlan(Struct):
@@ -143,6 +151,7 @@ class Close(Struct):
 Action = (
     Log
     | LogFailure
+    | DoubtCopies
     | SendToSatellite
     | SendToStation
     | IfStillLeading

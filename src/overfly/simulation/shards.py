@@ -7,7 +7,7 @@ A stream between two sites breaks if a message cannot cross. Its ends notice tha
 from collections import deque
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
-from functools import partial
+from functools import cached_property, partial
 
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.site import shard_core
@@ -15,6 +15,7 @@ from overfly.ground.stream.messages import ToSequencer, ToShard
 from overfly.model import codec
 from overfly.model.codec import Message
 from overfly.model.fleet import Fleet
+from overfly.model.overruns import OverrunReports, log_overrun, tolerance_s
 from overfly.model.ports import Seat, ShardLoss
 from overfly.model.timeouts import CALL_WALL_S
 from overfly.simulation.machine import Machine
@@ -121,7 +122,7 @@ class SimulatedShard:
         self._is_alive, self._frozen_s = True, 0.0
         self._deferred: list[Callable[[], object]] | None = None
         """What it will do when it thaws, if it is frozen."""
-        self._busy_until_s = 0.0
+        self._busy_until_s = self._lagged_s = 0.0
         self._start()
 
     @property
@@ -193,9 +194,19 @@ class SimulatedShard:
 
         def run_in_turn() -> None:
             self.behind_s = self.now() - came_s
+            is_new_lag = came_s > self._lagged_s and self.behind_s > tolerance_s(self._shards.fleet.settings)
+            if is_new_lag and self._is_alive:
+                self._lagged_s = self.now()
+                self._overruns.note(came_s, self.now())
             self._run(callback)
 
         self._machine.at(self._busy_until_s, run_in_turn)
+
+    @cached_property
+    def _overruns(self) -> OverrunReports:
+        return OverrunReports(
+            lambda: self.core.jobs.controllers, partial(log_overrun, self._machine.log, self.name)
+        )
 
     def _run(self, callback: Callable[[], object]) -> None:
         if self._deferred is not None:

@@ -21,7 +21,8 @@ Each figure is of one run of seed 3619319. The later run also has the other fixe
 
 **What remains.** The first spare to a full peer is still lost time. A piece does not say whether its job is urgent, so only its deadline counts. A holder does not look for idle time in later contacts.
 
-**Cost.** The rise in failed jobs was not traced. A run with only the rule on spares that can cross, and no slots for refused ones, had 14.
+**Cost.** The rise in failed jobs was not traced. Before the other fixes, a run without the order by deadline and without refused spares going last had 14.
+With the other fixes, runs without one or both of those two rules had 20 to 24, and longest waits of 110 to 165 minutes.
 
 **Tests.** The last four of `tests/dtn/test_pacing.py`, `test_spares_take_no_slots_from_a_refusal_until_the_peer_takes_one_again`,
 and `test_link_time_that_is_taken_excuses_only_if_a_fault_has_hit_the_data_that_took_it`.

@@ -242,6 +242,8 @@ class Trial:
             problems += [f"repairs: {excess}" for excess in excess_repairs(self.events, causes_s)]
         if not begun_s:
             failures = (e for e in self.events if e["event"] in ("failure", "replanned", "failed"))
+            # A shard that a trial has made slow must say so. That may still set no job back.
+            failures = (event for event in failures if not event.get("in_shard"))
             failures = without_denials(list(failures), denied_s[0]) if denied_s else failures
             failures = without_new_orbits(list(failures), self._shifts) if self._shifts else failures
             problems += [

@@ -205,7 +205,8 @@ class SimulatedShard:
     @cached_property
     def _overruns(self) -> OverrunReports:
         return OverrunReports(
-            lambda: self.core.jobs.controllers, partial(log_overrun, self._machine.log, self.name)
+            lambda: self.core.jobs.controllers,
+            partial(log_overrun, self._machine.log, self.name, in_shard=True),
         )
 
     def _run(self, callback: Callable[[], object]) -> None:

@@ -7,13 +7,17 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 import rasterio
+import shapely
 from rasterio.transform import Affine
 
 from overfly.audit.products import shot_of
 from overfly.desk.last_looks import job_in_series
+from overfly.imaging import clipping
 from overfly.imaging.encoding import decode
 from overfly.imaging.imager import Imager
+from overfly.imaging.product import captures_in
 from overfly.imaging.raster import Raster, Shot
+from overfly.imaging.windows import centres
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.history import JobHistory, PlacedStep
@@ -60,6 +64,16 @@ def box(west: float, south: float, east: float, north: float) -> list[Tile]:
     return tiles_of({"type": "Polygon", "coordinates": [ring]})
 
 
+def _latest(series: list[JobHistory], tiles: list[Tile]) -> list[JobHistory]:
+    """Return the periods back to the last of the same area, as the order desk does."""
+    same = (
+        number
+        for number, it in enumerate(series)
+        if [Tile(step.lat, step.lon, step.outline) for step in it.job.steps] == tiles
+    )
+    return series[max(same, default=0) :]
+
+
 def ordered(
     fleet: Fleet,
     tiles: list[Tile],
@@ -67,16 +81,22 @@ def ordered(
     time_s: float,
     draw: random.Random,
     series: list[JobHistory] | None = None,
+    steepest_deg: float = 45,
+    late_s: float = 0,
 ) -> tuple[Raster, list[Look]]:
     """Return the result of the recipe, with each tile seen from its own angle, and the looks that it took."""
-    job = job_over(tiles, "change", terms) if series is None else job_in_series(tiles, terms, series[-1:])
+    job = (
+        job_over(tiles, "change", terms)
+        if series is None
+        else job_in_series(tiles, terms, _latest(series, tiles))
+    )
     job = parse_job(job_to_json(job), fleet)
     imager, sizes_mb, outputs, looks = Imager(fleet), output_sizes_mb(job, fleet), {}, []
     for step in job.steps[:-1]:
         if step.op == CAPTURE:
             looks.append(Look(step.lat, step.lon, time_s + 20 * len(looks)))
-            angles = {"off_nadir_deg": draw.uniform(0, 45), "azimuth_deg": draw.uniform(0, 360)}
-            shot = shot_of(SimpleNamespace(node="a-000", start=looks[-1].time_s, **angles), step)
+            angles = {"off_nadir_deg": draw.uniform(0, steepest_deg), "azimuth_deg": draw.uniform(0, 360)}
+            shot = shot_of(SimpleNamespace(node="a-000", start=looks[-1].time_s + late_s, **angles), step)
             outputs[step.id] = imager.capture(shot, sizes_mb[step.id], product=False)
         else:
             inputs = [outputs[name] for name in step.inputs]
@@ -84,7 +104,8 @@ def ordered(
     if series is not None:
         record = JobRecord("k", "delivered", "", "routine", 0, 0, 0, delivery=Delivery("change", {}, "", 1))
         tasks = (PlacedStep(f"cap{n}", 0, CAPTURE, "a", it.time_s, 0, 1, None) for n, it in enumerate(looks))
-        series.append(JobHistory(record, job, (), tuple(tasks), ()).thinned())
+        captures = captures_in(imager.compute("change", inputs, sizes_mb["change"], product=True))
+        series.append(JobHistory(record, job, (), tuple(tasks), (), captures).thinned())
     return decode(outputs["change"]), looks
 
 
@@ -155,16 +176,103 @@ def test_a_lasting_change_is_marked_once_by_the_first_period_that_sees_it(tmp_pa
     assert ((is_marked & ~is_first).sum(), (is_first & ~is_marked).sum()) == (0, 0)
 
 
-@pytest.mark.parametrize(
-    ("tile_mb", "in_series"),
-    [
-        (3000, True),
-        (30_000, True),
-        pytest.param(
-            3000, False, marks=pytest.mark.xfail(strict=True, reason="a lone product has no margin there")
-        ),
-    ],
-)
+NO_DATA, SAME, MARKED = range(3)
+
+
+def readings(result: Raster, lons: np.ndarray, lats: np.ndarray) -> np.ndarray:
+    """Return what the product of a result, which is clipped to its area, says at each of these places."""
+    grid = result.grid
+    said = np.pad((result.has_data.astype(int) + marks(result)) * clipping.ordered(grid, result.shots), 1)
+    rows, columns = (lats - grid.lat) // grid.lat_per_row, (lons - grid.lon) // grid.lon_per_column
+    return said[rows.clip(-1, grid.height).astype(int) + 1, columns.clip(-1, grid.width).astype(int) + 1]
+
+
+def wrong_pixels(results: list[Raster]) -> tuple[int, int]:
+    """Return how many pixels deny a felling of all the ground, and how many repeat it. Each goes by its centre."""
+    denied = repeated = 0
+    for number, result in enumerate(results):
+        places = centres(result.grid, 10)
+        *before, now = (readings(it, *places) for it in results[: number + 1])
+        most = np.max(before, axis=0, initial=NO_DATA)
+        denied += int(((now == SAME) & (most == NO_DATA)).sum())
+        repeated += int(((now == MARKED) & (most != NO_DATA)).sum())
+    return denied, repeated
+
+
+def felled_fleet(folder: Path, weather: str = "", cloud: np.ndarray | None = None) -> Fleet:
+    """All the forest went before the epoch. The scene of the first two days may have cloud."""
+    forest, felled = (coloured(np.ones((SIDE, SIDE), bool), colour) for colour in (FOREST, FELLED))
+    first = felled if cloud is None else coloured(cloud, CLOUD, felled)
+    return fleet_with(folder, weather, on_2026_06_01=forest, on_2027_01_03=first, on_2027_01_06=felled)
+
+
+def any_area(draw: random.Random) -> list[Tile]:
+    def place() -> tuple[float, float]:
+        return draw.uniform(10.02, 10.28), draw.uniform(1.02, 1.18)
+
+    shapes = [
+        shapely.Point(place()),
+        shapely.Point(place()).buffer(draw.uniform(0.04, 0.1), 3),
+        shapely.LineString([place(), place()]).buffer(0.02, 1),
+        shapely.box(10, 1, draw.uniform(10.1, 10.3), draw.uniform(1.1, 1.22)),
+    ]
+    return tiles_of(draw.choice(shapes).__geo_interface__)
+
+
+@pytest.mark.parametrize("seed", [*range(6), 8, 11, 15, 29])
+def test_a_lasting_change_is_marked_once_through_edits_steep_views_and_late_captures(
+    tmp_path: Path, seed: int
+) -> None:
+    draw, series, results = random.Random(seed), list[JobHistory](), []
+    sky = ("", patches(seed, 20, 0.2)) if seed % 2 else (f"dark = true\nseed = {seed}", None)
+    fleet = felled_fleet(tmp_path, *sky)
+    for day in range(7):
+        if not day or draw.random() < 0.3:
+            tiles = any_area(draw)
+        if not day or draw.random() < 0.4:
+            terms = Terms(tile_mb=10 ** draw.uniform(3, 5))
+        time_s, late_s = NOON_S + DAY_S * (day + (draw.random() < 0.1) / 2), draw.choice([0, 50, 300])
+        results.append(ordered(fleet, tiles, terms, time_s, draw, series, 60, late_s)[0])
+    assert any(marks(result).any() for result in results)
+    assert wrong_pixels(results) == (0, 0)
+
+
+def test_tiles_that_are_added_later_have_the_orders_first_baseline_however_far_off(tmp_path: Path) -> None:
+    fleet, draw, series = felled_fleet(tmp_path), random.Random(0), list[JobHistory]()
+    areas = box(9.93, 1, 9.96, 1.1), box(9.93, 1, 10.38, 1.1)
+    results = [
+        ordered(fleet, it, Terms(), NOON_S + 3 * n * DAY_S, draw, series)[0] for n, it in enumerate(areas)
+    ]
+    assert marks(results[1]).any() and wrong_pixels(results) == (0, 0)
+
+
+@pytest.mark.parametrize("is_standing", [True, False])
+def test_a_change_since_a_product_marks_nothing_from_before_it_beyond_its_tile(
+    tmp_path: Path, is_standing: bool
+) -> None:
+    cloud = np.zeros((SIDE, SIDE), bool)
+    cloud[:250, 200:] = True
+    forest, felled, cloudy = (
+        coloured(cloud, FOREST),
+        coloured(cloud, FELLED, FELLED),
+        coloured(cloud, CLOUD, FELLED),
+    )
+    scenes = {"on_2027_01_03": felled, "on_2027_01_05": cloudy, "on_2027_01_06": felled}
+    fleet, draw, made = (
+        fleet_with(tmp_path, on_2026_06_01=forest, **scenes),
+        random.Random(0),
+        list[JobHistory](),
+    )
+    ordered(fleet, box(10, 1, 10.04, 1.1), Terms(), NOON_S, draw, made)
+    terms, series = Terms().since(made), list[JobHistory]()
+    for day in (1, 3):
+        result, _ = ordered(fleet, box(10, 1, 10.21, 1.1), terms, NOON_S + day * DAY_S, draw, series)
+        assert result.has_data.all() == (day == 3) and not marks(result).any()
+        if not is_standing:
+            terms = Terms().since([series.pop()])
+
+
+@pytest.mark.parametrize(("tile_mb", "in_series"), [(3000, True), (30_000, True), (3000, False)])
 def test_a_change_beside_a_scenes_own_cloud_is_marked_once(
     tmp_path: Path, tile_mb: float, in_series: bool
 ) -> None:
@@ -249,7 +357,6 @@ def test_a_felling_of_one_or_two_pixels_is_no_hole_between_two_captures_of_one_j
     assert decode(imager.compute("change", captures, 300, product=False)).has_data.all()
 
 
-@pytest.mark.xfail(strict=True, reason="a look is kept with the box around its outline, and not the outline")
 def test_ground_that_is_gained_within_the_box_of_the_old_area_is_new_too(tmp_path: Path) -> None:
     forest, felled = (coloured(np.ones((SIDE, SIDE), bool), colour) for colour in (FOREST, FELLED))
     fleet = fleet_with(tmp_path, on_2026_05_01=forest, on_2026_06_01=felled)

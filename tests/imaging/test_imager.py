@@ -27,7 +27,7 @@ def reference_digest() -> str:
 
 def test_the_product_is_the_same_on_every_machine() -> None:
     """If this fails after a deliberate change, older records no longer pass `overfly check`."""
-    assert reference_digest() == "5d1ebce5af22d66f"
+    assert reference_digest() == "6b43f67070bd06d5"
 
 
 def test_the_product_is_the_same_without_this_processor_s_vector_units(tmp_path: Path) -> None:

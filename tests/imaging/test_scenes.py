@@ -1,5 +1,6 @@
 """A scene is read as its file or the fleet file states, or else it is refused with the key that settles it."""
 
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -186,6 +187,22 @@ def test_a_scale_does_not_settle_the_offset_of_a_file_with_landsats_name(tmp_pat
     with pytest.raises(InputError, match=r"(?s)provider's offset.*\noffset = .*-0\.2"):
         started(tmp_path)
     assert shown(tmp_path, "offset = -0.2") == TRUTH
+
+
+def test_esas_counts_without_a_trace_of_their_sensor_are_the_file_of_brighter_ground(tmp_path):
+    """So no reader can give both their true values, and to refuse one is to refuse a file that states everything."""
+    sand = 2400, 2000, 1700, 3000
+    esas = write(tmp_path, "stack.tif", np.add(FELLED, 1000), offsets=None).read_bytes()
+    whole = write(tmp_path, "stack.tif", sand, offsets=[0.0] * 4)
+    assert esas == whole.read_bytes()
+    assert shown(tmp_path) == [pytest.approx(np.divide(sand, 10_000), abs=0.002)]
+
+
+@pytest.mark.xfail(strict=True, reason="its bytes are those of brighter ground with a stated offset of 0")
+def test_esas_counts_without_a_trace_of_their_sensor_are_read_truly_or_refused(tmp_path):
+    write(tmp_path, "stack.tif", np.add(FELLED, 1000), offsets=None)
+    with suppress(InputError):
+        assert shown(tmp_path) == TRUTH
 
 
 def test_dark_ground_does_not_settle_the_offset_of_sentinel_2(tmp_path):

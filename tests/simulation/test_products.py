@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 import shapely
+from msgspec.structs import replace
 
 from overfly.imaging import imager, registry
 from overfly.imaging.product import describe
@@ -13,6 +14,7 @@ from overfly.imaging.raster import Detections
 from overfly.model.job_format import job_to_json
 from overfly.orders.recipes import Look, Terms, write_job
 from tests.simulation.stage import Stage, job
+from tests.simulation.test_archive import at_desk
 
 
 def product_of(stage: Stage, key: str) -> bytes:
@@ -30,6 +32,37 @@ def test_an_outline_reaches_the_camera_and_outlives_a_repair(tmp_path: Path) -> 
     about = describe(product_of(stage, "a"))
     assert about.bounds.bbox == pytest.approx(area.bounds, abs=0.001)
     assert {shot.baseline_s for shot in about.shots} == {-1e7}
+    stage.keeps_every_promise()
+
+
+def test_a_late_capture_is_looked_back_to_at_the_time_that_it_was_taken(tmp_path: Path) -> None:
+    area = shapely.box(-140.1, -20.1, -139.8, -19.8).__geo_interface__
+    terms = Terms(start="now", min_sun_elevation_deg=None, tile_mb=1200, deadline_s=30000)
+    stage = Stage(tmp_path, job_to_json(write_job("change", area, replace(terms, key="a"))))
+    stage.until("admitted")
+    planned = [task for task in at_desk(stage, stage.leader(), "history", "a").tasks if task.op == "capture"]
+    first = min(planned, key=lambda task: task.start_s)
+    stage.world.timeline.run_until(first.start_s - 25)
+    stage.strike("pause", first.node, for_s=75)
+    stage.until("delivered")
+    shown = describe(product_of(stage, "a"))
+    taken = {(shot.lat, shot.lon, shot.time_s) for shot in shown.shots}
+    history = at_desk(stage, stage.leader(), "history", "a")
+    assert {time_s for *_, time_s in taken} - {task.start_s for task in history.tasks}, "none was late"
+    since = terms.since([history.thinned()])
+    assert set(since.earlier) == taken
+    assert {(*it.pixels[4:], it.margin) for it in since.sights} == {
+        (shown.width, shown.height, shown.shots[0].margin)
+    }
+    stage.keeps_every_promise()
+
+    later = replace(since, key="b", not_before_s=round(stage.now_s))
+    (folder := tmp_path / "later").mkdir()
+    stage = Stage(folder, job_to_json(write_job("change", area, later)))
+    stage.until("delivered")
+    assert {it for shot in describe(product_of(stage, "b")).shots for it in shot.earlier.sights} == set(
+        since.sights
+    )
     stage.keeps_every_promise()
 
 

@@ -120,7 +120,7 @@ class ProductCalls(JobCalls):
             return terms.since([history])
         epoch = self._ask(FleetFacts, "GET", "/v1/fleet").epoch
         baseline_s = (earlier.replace(tzinfo=earlier.tzinfo or UTC) - epoch).total_seconds()
-        return replace(terms, baseline_s=baseline_s, earlier=())
+        return replace(terms, baseline_s=baseline_s).with_looks({})
 
     def fetch_product(self, key: str, path: AnyPath) -> Path:
         """Download the product of job `key` to `path`, without its quick look or STAC item, and return `path`.

@@ -6,13 +6,14 @@ made it is kept for as long as its standing order may need it, and its job's cap
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from itertools import islice
 
 from msgspec.structs import replace
 
-from overfly.imaging.camera import TILE_DEG, tile_bounds, window_of
+from overfly.imaging.camera import TILE_DEG
 from overfly.imaging.grid import lon_stretch, wrap_lon
 from overfly.model.history import JobHistory
-from overfly.model.job import CAPTURE, Earlier, Job, Step
+from overfly.model.job import Job, Moment, Step
 from overfly.orders.areas import Tile
 from overfly.orders.order import Box, Order, Part, StandingOrder
 from overfly.orders.parts import MAX_PARTS
@@ -23,38 +24,40 @@ _MOST_KEPT = 2 * MAX_PARTS
 
 
 def parts_before(order: Order, part: Part, orders: Iterable[Order]) -> list[Part]:
-    """Return the latest parts of earlier periods that have a product of this part's ground, or may yet get one."""
+    """Return the latest parts of earlier periods that have a product of this part's ground, or may yet get one.
+
+    For ground that is far from them all, it is the latest product of any, which knows the order's first baseline.
+    """
     found: dict[Box, Part] = {}
     periods = (it for it in orders if _series(it) == _series(order) and it.created < order.created)
-    for period in _latest_first(periods) if _series(order) else ():
+    for period in (latest_first := _latest_first(periods) if _series(order) else []):
         same = [it for it in period.parts if it.bbox == part.bbox]
         for other in same or (it for it in period.parts if _is_near(it.bbox, part.bbox)):
             if other.status == "delivered" or not other.ended:
                 found.setdefault(other.bbox, other)
         if part.bbox in found:
             break
-    return list(found.values())
+    delivered = (it for period in latest_first for it in period.parts if it.status == "delivered")
+    return list(found.values() or islice(delivered, 1))
 
 
 def job_in_series(tiles: Sequence[Tile], terms: Terms, histories: Sequence[JobHistory]) -> Job:
     """Return a part's job, given those of its `parts_before`. New ground has the order's first baseline."""
-    terms = terms.since(histories) if histories else terms
-    boxes: dict[tuple[float, float, float], Box] = {}
-    for history in histories:
-        for task in (task for task in history.tasks if task.op == CAPTURE):
-            old = history.job.step[task.step]
-            boxes[old.lat, old.lon, round(task.start_s, 3)] = window_of(old).bbox
-            boxes.update(zip(old.earlier.looks, old.earlier.boxes, strict=False) if old.earlier else ())
+    if not histories:
+        return job_over(tiles, "change", terms)
+    since = terms.since(histories)
+    baselines = (sight.baseline for sight in since.sights if sight.baseline)
+    first = min(baselines, key=lambda moment: moment.time_s, default=None)
 
     def in_series(step: Step) -> Step:
         if step.earlier is None:
-            first_s = terms.baseline_s if histories else step.baseline_s
-            return replace(step, baseline_s=first_s, earlier=Earlier((), first_s))
-        covered = (boxes.get(look) or tile_bounds(look[0], look[1]).bbox for look in step.earlier.looks)
-        return replace(step, earlier=replace(step.earlier, boxes=tuple(covered))) if histories else step
+            return step
+        given_s = terms.baseline_of(Tile(step.lat, step.lon))
+        elsewhere = first if given_s is None else Moment(given_s)
+        return replace(step, earlier=replace(step.earlier, elsewhere=elsewhere))
 
-    job = job_over(tiles, "change", terms)
-    return replace(job, steps=tuple(in_series(step) if step.op == CAPTURE else step for step in job.steps))
+    job = job_over(tiles, "change", since.with_looks(terms.looks | since.looks))
+    return replace(job, steps=tuple(map(in_series, job.steps)))
 
 
 def still_needed(orders: Sequence[Order], standing_orders: Iterable[StandingOrder]) -> set[str]:

@@ -23,6 +23,9 @@ class Earth(Protocol):
     def cloudless(self, grid: Grid, time_s: float) -> Words:
         """Return the ground as it was at that time."""
 
+    def shown(self, grid: Grid, time_s: float) -> Words:
+        """Return `cloudless`, but with holes where that would have to take the ground from an older scene."""
+
     def clouded(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
         """Return the pixels into which a capture of that time blends cloud, which no mask may then be able to find."""
 

@@ -8,9 +8,9 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from overfly.imaging.camera import rings_of, window_of
+from overfly.imaging.camera import Framed, rings_of, window_of
 from overfly.imaging.grid import Grid
-from overfly.imaging.raster import Raster, Shot
+from overfly.imaging.raster import Raster
 from overfly.imaging.rims import rim_of
 from overfly.imaging.warp import windows
 from overfly.model.job import beside
@@ -19,7 +19,7 @@ _Corners = list[tuple[float, float]]
 """A ring, as columns and rows."""
 
 
-def ordered(grid: Grid, shots: Sequence[Shot]) -> NDArray[np.bool_]:
+def ordered(grid: Grid, shots: Sequence[Framed]) -> NDArray[np.bool_]:
     """Return which pixels of a north-up grid lie in the outline of a shot, or in the tile of one that has none.
 
     A pixel that an outline passes through counts too, so that an area narrower than a pixel is not lost.
@@ -57,7 +57,7 @@ def ordered_in_capture(capture: Raster) -> NDArray[np.bool_]:
     return _within(grid, [in_pixels(box)])
 
 
-def _filled(grid: Grid, shot: Shot) -> NDArray[np.bool_]:
+def _filled(grid: Grid, shot: Framed) -> NDArray[np.bool_]:
     """Fill the shot's outline on a north-up grid."""
     corner, size = (beside(grid.lon, shot.lon), grid.lat), (grid.lon_per_column, grid.lat_per_row)
     return _within(grid, [((np.array(ring) - corner) / size).tolist() for ring in rings_of(shot)])

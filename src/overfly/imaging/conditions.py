@@ -50,7 +50,7 @@ class Conditions:
             _ = self._cover
         self._is_dark_at_night = fleet.weather is not None and fleet.weather.dark
         self.cloudless, self.earlier, self.tags = ground.cloudless, ground.earlier, ground.tags
-        self.clouded, self.as_of_s = ground.clouded, ground.as_of_s
+        self.shown, self.clouded, self.as_of_s = ground.shown, ground.clouded, ground.as_of_s
 
     @cached_property
     def _cover(self) -> CloudCover | None:

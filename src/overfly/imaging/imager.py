@@ -43,6 +43,7 @@ from overfly.imaging.raster import (
     filled,
 )
 from overfly.imaging.registry import BUILT_IN, find_operation, not_installed
+from overfly.imaging.sight import margin_of
 from overfly.imaging.streamed import StreamedCapture, stream_capture
 from overfly.imaging.terrain import Terrain
 from overfly.model.errors import InputError, OverflyError, SceneUnreadable
@@ -174,6 +175,11 @@ class Imager:
         result = replace(work(results, context), shots=shots)
         if minds_grains and isinstance(result, Raster):
             result = _with_grains_noted(result, results)
+        if op == "change" and product and isinstance(result, Raster):
+            margin = margin_of(result.grid, [given for given in results if isinstance(given, Raster)])
+            result = replace(
+                result, shots=tuple(replace(it, margin=margin) if it.earlier else it for it in shots)
+            )
         making = making_after(op, context.pixels, makings, len(shots))
         return self._output(result, lineage_of(op, inputs), product, sparse=sparse, making=making)
 
@@ -301,6 +307,8 @@ def _in_floats(shot: Shot) -> Shot:
         _looks(shot.earlier.looks),
         _time(shot.earlier.first_s),
         tuple((w + 0.0, s + 0.0, e + 0.0, n + 0.0) for w, s, e, n in shot.earlier.boxes),
+        shot.earlier.sights,
+        shot.earlier.elsewhere,
     )
     framing = outline, _time(shot.baseline_s), _looks(shot.baselines)
     return Shot(shot.satellite, lat, lon, time_s, off_nadir_deg, azimuth_deg, *framing, earlier=earlier)

@@ -117,6 +117,9 @@ class Imagery:
     def cloudless(self, grid: Grid, time_s: float) -> Words:
         return self._clear_ground(grid, time_s, before_shown=False)
 
+    def shown(self, grid: Grid, time_s: float) -> Words:
+        return self.seen(grid, time_s) * ~self.clouded(grid, time_s)
+
     def earlier(self, grid: Grid, time_s: float) -> Words:
         return self._clear_ground(grid, time_s, before_shown=True)
 

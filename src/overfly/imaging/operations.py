@@ -22,11 +22,12 @@ from overfly.imaging.extent import extent_of
 from overfly.imaging.grid import Bounds, Grid, grid_over, lon_stretch, union, wrap_lon
 from overfly.imaging.making import Making
 from overfly.imaging.packed import band, clamp, gather, mix, pixel, spread
-from overfly.imaging.past import Box, Past, boxes_of, covered_by, part_of
+from overfly.imaging.past import Past
 from overfly.imaging.raster import BANDS, NEAR_INFRARED, Band, Raster, Shot, Words, as_pixels, blank
 from overfly.imaging.rims import Borrowed
 from overfly.imaging.vegetation import CHANGE_THRESHOLD, is_within_noise, unresolved, vegetation
 from overfly.imaging.warp import paint, resample
+from overfly.imaging.windows import Box, boxes_of, covered_by, part_of
 from overfly.model.job import CLOUD_MASK
 
 VEGETATION_CHANGE = "vegetation change"
@@ -214,11 +215,13 @@ def _paint_means(layer: Words, grid: Grid, raster: Raster, context: Context) -> 
     borrowed = paint(layer, grid, raster)
     if context.averaged:
         on_rim = layer[borrowed.pixels]
+        # In a series, `sight.py` alone says what is too near to cloud. No later look could know of other holes.
+        is_in_series = context.makings and all(shot.earlier for shot in raster.shots)
         for window in boxes_of(raster.area, grid):
             if (box := layer[window]).any():
                 means = context.averaged(raster, cut := part_of(grid, *window))
                 np.copyto(box, means, where=(box != 0) & (means != 0))
-                if not raster.has_data.all():
+                if not (is_in_series or raster.has_data.all()):
                     shares = context.averaged(_coverage(raster), cut) & 255
                     box[(shares != 0) & (shares < _WHOLE)] = 0
         layer[borrowed.pixels] = on_rim

@@ -42,6 +42,8 @@ class Shot(Struct, frozen=True, omit_defaults=True):
     """The share of the ordered ground that `cloud_percent` is of, if the fleet's scenes do not cover all of it."""
     earlier: Earlier | None = None
     """As in the capture's `Step`."""
+    margin: int | None = None
+    """As in `Sight`. The product of a `change` notes it, if the capture has `earlier`."""
 
 
 class Band(Struct, frozen=True, array_like=True):

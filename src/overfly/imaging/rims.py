@@ -11,9 +11,9 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from overfly.imaging.camera import rings_of
+from overfly.imaging.camera import Framed, rings_of
 from overfly.imaging.grid import Grid
-from overfly.imaging.raster import Raster, Shot, Words
+from overfly.imaging.raster import Raster, Words
 from overfly.model.job import beside
 
 Places = tuple[NDArray[np.int64], NDArray[np.int64]]
@@ -42,7 +42,7 @@ _NOWHERE = np.empty(0, np.int64), np.empty(0, np.int64)
 _NOTHING = Borrowed(_NOWHERE, _NOWHERE)
 
 
-def rim_of(grid: Grid, shots: Sequence[Shot]) -> Rim:
+def rim_of(grid: Grid, shots: Sequence[Framed]) -> Rim:
     """Return the rim of the shots' outlines on a north-up grid."""
     middle = grid.lon + grid.width * grid.lon_per_column / 2
     corner, size = np.array((grid.lon, grid.lat)), np.array((grid.lon_per_column, grid.lat_per_row))

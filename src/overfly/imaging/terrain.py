@@ -75,6 +75,9 @@ class Terrain:
     def cloudless(self, grid: Grid, time_s: float) -> Words:
         return _render(grid, time_s, cloudy=False)
 
+    def shown(self, grid: Grid, time_s: float) -> Words:
+        return self.cloudless(grid, time_s)
+
     def clouded(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
         """Each pixel shows one point, so nothing is blended."""
         return np.zeros((grid.height, grid.width), np.bool_)

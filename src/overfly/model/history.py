@@ -4,7 +4,7 @@ from typing import Literal, get_args
 
 from overfly.model.codec import Extensible, known_fields
 from overfly.model.fleet import Fleet
-from overfly.model.job import CAPTURE, Job, JobRecord, Outline, Step, beside
+from overfly.model.job import CAPTURE, Job, JobRecord, Sight, Step
 from overfly.model.messages import Run
 from overfly.model.plan import FlightNote, Plan, Point
 
@@ -83,6 +83,8 @@ class JobHistory(Extensible, frozen=True):
     If the product that was delivered came from an earlier plan, its steps are here, without their transfers.
     """
     transfers: tuple[PlannedTransfer, ...]
+    captures: tuple[Sight, ...] = ()
+    """What a delivered product says of its captures: when each was really taken, and in what pixels it shows."""
 
     @property
     def is_thinned(self) -> bool:
@@ -103,24 +105,14 @@ class JobHistory(Extensible, frozen=True):
                 lon=step.lon,
                 baseline_s=step.baseline_s,
                 earlier=step.earlier,
-                outline=_corners(step),
+                outline=step.outline,
             )
             for step in targets
         )
         tasks = tuple(
             PlacedStep(t.step, t.attempt, CAPTURE, t.node, t.start_s, t.end_s, 0, None) for t in captures
         )
-        return JobHistory(self.record, Job(self.job.key, steps), (), tasks, ())
-
-
-def _corners(step: Step) -> Outline:
-    """Return the outermost positions of a capture's outline, which have the same box around them."""
-    positions = [position for ring in step.outline for position in ring]
-    by_lon, by_lat = (
-        sorted(positions, key=lambda it: beside(it[0], step.lon)),
-        sorted(positions, key=lambda it: it[1]),
-    )
-    return ((by_lon[0], by_lat[0], by_lon[-1], by_lat[-1]),) if positions else ()
+        return JobHistory(self.record, Job(self.job.key, steps), (), tasks, (), self.captures)
 
 
 def placed_steps(plan: Plan, runs: tuple[Run, ...], fleet: Fleet) -> tuple[PlacedStep, ...]:

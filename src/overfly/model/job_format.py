@@ -29,7 +29,21 @@ from overfly.model.fields import (
     suggestion,
 )
 from overfly.model.fleet import BUILT_IN_OPS, FULL_LIGHT_DEG, Fleet
-from overfly.model.job import CAPTURE, CLOUD_MASK, DOWNLINK, Earlier, IfCloudy, Job, Start, Step, beside
+from overfly.model.job import (
+    CAPTURE,
+    CLOUD_MASK,
+    DOWNLINK,
+    Earlier,
+    IfCloudy,
+    Job,
+    Moment,
+    PastTime,
+    Ring,
+    Sight,
+    Start,
+    Step,
+    beside,
+)
 from overfly.model.real_sizes import check_growth
 
 MAX_STEPS = 500
@@ -46,12 +60,12 @@ MAX_BASELINES = 9
 """A tile lies over at most so many tiles of an order."""
 MAX_LOOKS = 64
 """The most earlier captures that go up to the satellite with one capture."""
+MAX_SIGHT_POSITIONS = 5 * MAX_OUTLINE_POSITIONS
+"""The most positions in all the outlines of those."""
 MIN_OUTLINE_DEG, OUTLINE_REACH_DEG = 0.00015, 0.1
 """The least width and height of an outline, and how far it may lie from its tile's centre, in degrees of latitude."""
 GEOTIFF, GEOJSON = "image/tiff", "application/geo+json"
 _RINGS = "a list of rings, each a list of three or more positions: [longitude, latitude]"
-_Ring = Annotated[tuple[tuple[Longitude, Latitude], ...], Meta(min_length=3)]
-_PastTime = Annotated[float, Meta(ge=-1e10, le=1e10)]
 _BASELINES = Meta(
     max_length=MAX_BASELINES, description=f"a list of at most {MAX_BASELINES} tiles: [lat, lon, mission time]"
 )
@@ -103,14 +117,22 @@ class _StepJson(Struct, frozen=True):
 
 
 class _EarlierJson(Table, frozen=True):
-    looks: Annotated[tuple[tuple[Latitude, Longitude, _PastTime], ...], _LOOKS]
+    looks: Annotated[tuple[tuple[Latitude, Longitude, PastTime], ...], _LOOKS]
     """Up to 64 earlier captures of tiles, each as `[lat, lon, time]`. The first of a series has none."""
-    first_s: _PastTime | None = None
-    """The baseline of what none of them saw. By default that is the past imagery before them."""
+    first_s: PastTime | None = None
+    """The baseline of what they covered and none saw, if no sight gives one, and it is not the past imagery."""
     boxes: tuple[tuple[Longitude, Latitude, Longitude, Latitude], ...] = ()
     """For each look, the `[west, south, east, north]` that it covered. With these, `first_s` holds outside them too."""
+    sights: Annotated[tuple[Sight, ...], Meta(max_length=MAX_LOOKS)] = ()
+    """What decides the ground that each look saw. A look without one is judged as if it were this job's."""
+    elsewhere: Moment | None = None
+    """The baseline of what none of them covered, if that is not the capture's own."""
 
     def __post_init__(self) -> None:
+        if sum(len(ring) for sight in self.sights for ring in sight.outline) > MAX_SIGHT_POSITIONS:
+            raise ValueError(
+                f"the outlines of `sights` may have {MAX_SIGHT_POSITIONS} positions; simplify them"
+            )
         if len(self.boxes) not in (0, len(self.looks)) or any(box[1] >= box[3] for box in self.boxes):
             raise ValueError(
                 "`boxes` must have one [west, south, east, north] for each of `looks`, or be left out"
@@ -135,14 +157,14 @@ class _CaptureJson(Table, frozen=True):
     """The steepest view, if that is less than the camera's."""
     max_cloud_percent: Annotated[float, Meta(ge=0, le=100)] | None = None
     """A capture with more cloud is taken again. Its only reader must be a `cloud_mask` with no other input."""
-    outline: Annotated[tuple[_Ring, ...], Meta(description=_RINGS)] = ()
+    outline: Annotated[tuple[Ring, ...], Meta(description=_RINGS)] = ()
     """The part of the tile that is wanted, as rings of `[lon, lat]` with 256 positions at most.
 
     A ring within another is a hole.
     """
-    baseline_s: _PastTime | None = None
+    baseline_s: PastTime | None = None
     """The mission time, which may be negative, with which `change` compares this capture."""
-    baselines: Annotated[tuple[tuple[Latitude, Longitude, _PastTime], ...], _BASELINES] = ()
+    baselines: Annotated[tuple[tuple[Latitude, Longitude, PastTime], ...], _BASELINES] = ()
     """Up to nine tiles within which another such time holds, each as `[lat, lon, time]`. Later ones lie on top."""
     earlier: _EarlierJson | None = None
     """Earlier captures. Within their tiles, `change` compares each pixel with the last of them that saw it."""
@@ -324,7 +346,7 @@ def _parse_step(raw: object, place: str, fleet: Fleet | None) -> Step:
     if window := fields.get("window"):
         fields["window"] = _parse_window(window, place)
     if earlier := fields.get("earlier"):
-        fields["earlier"] = Earlier(earlier.looks, earlier.first_s, earlier.boxes)
+        fields["earlier"] = Earlier(**msgspec.structs.asdict(earlier))
     return Step(**fields)
 
 
@@ -431,7 +453,9 @@ def _step_to_json(step: Step) -> dict[str, object]:
 def _earlier_to_json(earlier: Earlier) -> dict[str, object]:
     first = {} if earlier.first_s is None else {"first_s": earlier.first_s + 0.0}
     boxes = {"boxes": [[edge + 0.0 for edge in box] for box in earlier.boxes]} if earlier.boxes else {}
-    return {"looks": [[number + 0.0 for number in look] for look in earlier.looks], **first, **boxes}
+    given = {name: value for name in ("sights", "elsewhere") if (value := getattr(earlier, name))}
+    looks = [[number + 0.0 for number in look] for look in earlier.looks]
+    return {"looks": looks, **first, **boxes, **msgspec.json.decode(msgspec.json.encode(given))}
 
 
 def planned_type(job: Job, fleet: Fleet) -> str | None:

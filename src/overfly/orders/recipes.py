@@ -3,13 +3,11 @@
 Every recipe captures each tile, masks its clouds and rectifies it, and then joins the tiles with its own steps.
 """
 
-import math
 import secrets
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from datetime import datetime
 from functools import partial
-from operator import attrgetter, itemgetter
-from typing import TYPE_CHECKING, Literal, NamedTuple
+from typing import TYPE_CHECKING, Literal
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -18,8 +16,10 @@ from overfly.model.codec import Extensible
 from overfly.model.errors import InputError
 from overfly.model.fields import suggestion
 from overfly.model.history import JobHistory
-from overfly.model.job import CAPTURE, CLOUD_MASK, DOWNLINK, Earlier, IfCloudy, Job, Start, Step, beside
-from overfly.model.job_format import DAYLIGHT_DEG, DEFAULT_DEADLINE_S, MAX_LOOKS
+from overfly.model.job import CAPTURE, CLOUD_MASK, DOWNLINK, Earlier, IfCloudy, Job, Sight, Start, Step
+from overfly.model.job_format import DAYLIGHT_DEG, DEFAULT_DEADLINE_S
+from overfly.orders.looks import Look as Look
+from overfly.orders.looks import gathered, looks_of, remoteness, shared_out
 
 if TYPE_CHECKING:
     from overfly.orders.areas import Tile
@@ -57,14 +57,6 @@ def recipe_named(name: str) -> Recipe:
     return RECIPES.get(name) or Recipe(f"What the plug-in {name} makes of the mosaic.", ("mosaic", name))
 
 
-class Look(NamedTuple):
-    """Where and when a tile of an earlier product was captured."""
-
-    lat: float
-    lon: float
-    time_s: float
-
-
 class Terms(Extensible, frozen=True, kw_only=True):
     """The options of an order, besides its recipe and area. The fields are those of a job and its captures."""
 
@@ -85,49 +77,28 @@ class Terms(Extensible, frozen=True, kw_only=True):
     baseline_s: float | None = None
     earlier: tuple[Look, ...] = ()
     """The captures of earlier products. `baseline_s` then holds only for the ground that they could not see."""
+    sights: tuple[Sight, ...] = ()
+    """What decides the ground that each of those saw. `since` fills these in."""
+
+    @property
+    def looks(self) -> dict[Look, Sight | None]:
+        given = Earlier(self.earlier, sights=self.sights)
+        return {Look(*look): sight for look, sight in given.sight_of.items()}
 
     def since(self, histories: Sequence[JobHistory]) -> "Terms":
         """Return these terms for a `change` that looks back to some delivered jobs, and to all that those did."""
-        looks, firsts_s = set[Look](), list[float | None]()
-        for history in histories:
-            for task in (task for task in history.tasks if task.op == CAPTURE):
-                step = history.job.step[task.step]
-                earlier = step.earlier or Earlier((), step.baseline_s)
-                looks |= {Look(step.lat, step.lon, round(task.start_s, 3)), *map(Look._make, earlier.looks)}
-                firsts_s.append(earlier.first_s)
+        steps = (step for history in histories for step in history.job.steps)
+        firsts_s = (step.earlier.first_s if step.earlier else step.baseline_s for step in steps)
         first_s = min((time_s for time_s in firsts_s if time_s is not None), default=None)
-        return replace(self, baseline_s=first_s, earlier=tuple(sorted(looks)))
+        looks = {look: sight for history in histories for look, sight in looks_of(history).items()}
+        return replace(self, baseline_s=first_s).with_looks(looks)
+
+    def with_looks(self, looks: Mapping[Look, Sight | None]) -> "Terms":
+        return replace(self, earlier=tuple(sorted(looks)), sights=gathered(looks))
 
     def baseline_of(self, tile: "Tile") -> float | None:
         """Return the time that `change` looks back to where no earlier capture lies: the latest of the nearest."""
-        return min(self.earlier, key=partial(_remoteness, tile)).time_s if self.earlier else self.baseline_s
-
-    def earlier_of(self, tiles: Sequence["Tile"]) -> Iterator[Earlier | None]:
-        """Share out the earlier captures under some tiles. `change` pools them, so each goes to the nearest."""
-        under = {tile: [look for look in self.earlier if _overlap(look, tile)] for tile in tiles}
-        pairs = ((_remoteness(tile, look), look, tile) for tile in tiles for look in under[tile])
-        nearest = {look: tile for _, look, tile in sorted(pairs, key=itemgetter(0), reverse=True)}
-        for tile in tiles:
-            own = [look for look in under[tile] if nearest[look] == tile] or under[tile]
-            latest = sorted(own, key=attrgetter("time_s"))[-MAX_LOOKS:]
-            yield Earlier(tuple(latest), self.baseline_s) if own else None
-
-
-def _remoteness(tile: "Tile", look: Look) -> tuple[float, float]:
-    east_deg = (beside(look.lon, tile.lon) - tile.lon) * math.cos(math.radians(tile.lat))
-    return round(math.hypot(look.lat - tile.lat, east_deg), 6), -look.time_s
-
-
-def _overlap(look: Look, tile: "Tile") -> bool:
-    from overfly.imaging.camera import (  # loads NumPy, which most commands can do without
-        tile_bounds,
-        window_of,
-    )
-
-    old, new = tile_bounds(look.lat, look.lon), window_of(tile)
-    turn_deg = beside(old.west, new.west) - old.west
-    is_level = old.south < new.north and new.south < old.north
-    return is_level and old.west + turn_deg < new.east and new.west < old.east + turn_deg
+        return min(self.earlier, key=partial(remoteness, tile)).time_s if self.earlier else self.baseline_s
 
 
 DEFAULT_TERMS = Terms()
@@ -166,11 +137,13 @@ def job_over(tiles: Iterable["Tile"], recipe: str, terms: Terms) -> Job:
         max_cloud_percent=terms.max_cloud_percent,
     )
     tiles = list(tiles)
-    for number, (tile, earlier) in enumerate(zip(tiles, terms.earlier_of(tiles), strict=True)):
+    for number, (tile, earlier) in enumerate(zip(tiles, shared_out(terms.looks, tiles), strict=True)):
         placed = replace(
             capture, id=f"cap{number}", size_mb=terms.tile_mb * round(tile.share, 12), **tile._asdict()
         )
-        steps.append(replace(placed, baseline_s=terms.baseline_of(tile), earlier=earlier))
+        # Any `change` may turn out to be the first of a series.
+        its = replace(earlier, first_s=terms.baseline_s) if earlier.looks or recipe == "change" else None
+        steps.append(replace(placed, baseline_s=terms.baseline_of(tile), earlier=its))
         for name, op in _FOR_EACH_TILE.items():
             steps.append(Step(f"{name}{number}", op, (steps[-1].id,)))
         ends.append(steps[-1].id)

@@ -21,7 +21,7 @@ from overfly.model.errors import InputError, NotFound, Refused, Unavailable
 from overfly.model.fields import is_name, suggestion
 from overfly.model.future import spawn
 from overfly.model.job import ErrorBody
-from overfly.model.job_format import MAX_LOOKS
+from overfly.model.job_format import MAX_LOOKS, MAX_NOT_BEFORE_S, MAX_SIGHT_POSITIONS
 from overfly.model.principal import Principal
 from overfly.model.trail import Action, AnyEntry
 from overfly.orders.order import Order, OrderRequest, StandingOrder
@@ -29,7 +29,7 @@ from overfly.orders.parts import Cut
 from overfly.orders.recipes import Terms, at_resolution, job_over
 
 MAX_KEY_CHARS = 200
-MAX_EARLIER = 16 * MAX_LOOKS
+MAX_EARLIER, MAX_POSITIONS = 16 * MAX_LOOKS, 16 * MAX_SIGHT_POSITIONS
 S = TypeVar("S", bound=Struct)
 AnyOrder = TypeVar("AnyOrder", Order, StandingOrder)
 
@@ -58,11 +58,16 @@ async def require_waiting(request: Request) -> None:
         raise Unavailable("this request may have been given up; ask again")
 
 
+def may_manage(who: Principal, order: Order | StandingOrder) -> bool:
+    """Whoever has joined a team keeps the orders that are under their own name."""
+    return who.may_see(order) or order.owner == who.name
+
+
 async def find(desk: Desk, kind: type[AnyOrder], segment: str, request: Request) -> AnyOrder:
     await desk.books.refresh()
     if (found := desk.books.get(kind, key := key_in(segment))) is None:
         raise NotFound(f"there is no {'order' if kind is Order else 'standing order'} with the key {key!r}")
-    if not holder_of(request).may_see(found):
+    if not may_manage(holder_of(request), found):
         raise HTTPException(403, f"the key {key!r} belongs to somebody else's order")
     return found
 
@@ -77,7 +82,9 @@ def identity_of(asked: OrderRequest) -> tuple[str, str]:
     """Return a new order's key, and a hash that is equal for two requests for the same order."""
     if not (asked.key and is_name(asked.key) and len(asked.key) <= MAX_KEY_CHARS and "@" not in asked.key):
         raise InputError(f"key: give printable text of 1 to {MAX_KEY_CHARS} characters, without an @")
-    return asked.key, hashlib.sha256(msgspec.json.encode(asked, order="sorted")).hexdigest()[:32]
+    # An order that is in the books from before there were `sights` must be found again.
+    fields = {name: value for name, value in msgspec.to_builtins(asked).items() if value or name != "sights"}
+    return asked.key, hashlib.sha256(msgspec.json.encode(fields, order="sorted")).hexdigest()[:32]
 
 
 def repeated(desk: Desk, kind: type[AnyOrder], key: str, fingerprint: str, who: Principal) -> AnyOrder | None:
@@ -93,7 +100,9 @@ def terms_of(desk: Desk, asked: OrderRequest) -> Terms:
         raise InputError(
             f"recipe: this fleet has no {asked.recipe[:64]!r}; {suggestion(asked.recipe, recipes)}"
         )
-    if len(asked.earlier) > MAX_EARLIER:
+    if sum(len(sight.times_s) + sum(map(len, sight.outline)) for sight in asked.sights) > MAX_POSITIONS:
+        raise InputError(f"sights: may have {MAX_POSITIONS} times and positions; give `baseline_s` instead")
+    if max(len(asked.earlier), len(asked.sights)) > MAX_EARLIER:
         raise InputError(f"earlier: may list {MAX_EARLIER} captures at most; give `baseline_s` instead")
     terms = Terms(**{name: getattr(asked, name) for name in Terms.__struct_fields__ if name != "key"})
     return at_resolution(asked.resolution_m, asked.recipe, terms, recipes) if asked.resolution_m else terms
@@ -104,7 +113,13 @@ async def cuts_of(desk: Desk, asked: OrderRequest, terms: Terms, who: Principal)
 
 
 async def check_terms(desk: Desk, recipe: str, terms: Terms, cuts: list[Cut], who: Principal) -> None:
-    """Raise `InputError` if ground control finds the order's jobs invalid. A dry run of one tile shows that."""
+    """Raise `InputError` if ground control finds the order's jobs invalid. A dry run of one tile shows that.
+
+    Raise `Refused` if they cannot wait for their window.
+    """
     answer = await desk.ground.quote(job_over(cuts[0].tiles[:1], recipe, terms), who)
     if isinstance(answer, ErrorBody) and not answer.refused:
         raise InputError(answer.reason)
+    is_far = terms.window and (terms.window[0] - await desk.ground.now()).total_seconds() > MAX_NOT_BEFORE_S
+    if isinstance(answer, ErrorBody) and is_far and not answer.limit:
+        raise Refused(answer.reason)

@@ -4,7 +4,7 @@ from datetime import timedelta
 
 from overfly.imaging.extent import MAX_EMPTY_PIXELS_OF_A_JOB, empty_pixels
 from overfly.model.fleet import Fleet
-from overfly.model.job import Earlier, Job
+from overfly.model.job import Job
 from overfly.model.ports import Clock, next_turn
 from overfly.model.refusals import LateBaseline, Refusal, TooManyEmptyPixels
 
@@ -17,9 +17,8 @@ async def refusal_unplanned(job: Job, fleet: Fleet, start_s: float, clock: Clock
     for step in job.steps:
         first_s = max(start_s, step.window_s(fleet.epoch)[0])
         is_own_later = step.baseline_s is not None and step.baseline_s > first_s
-        earlier = step.earlier or Earlier(())
-        others_s = [*(time_s for *_, time_s in (*step.baselines, *earlier.looks)), earlier.first_s]
-        if is_own_later or any(time_s is not None and time_s > first_s for time_s in others_s):
+        others_s = [time_s for *_, time_s in step.baselines] + (step.earlier.times_s if step.earlier else [])
+        if is_own_later or any(time_s > first_s for time_s in others_s):
             first = fleet.epoch + timedelta(seconds=int(first_s))
             return Refusal(LateBaseline(step.id, is_own_later, first, first_s))
     empty = 0

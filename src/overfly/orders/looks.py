@@ -1,0 +1,98 @@
+"""Gathers the looks of earlier products, each with its `Sight`, and shares them out among a new job's tiles."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from operator import attrgetter, itemgetter
+from typing import TYPE_CHECKING, NamedTuple
+
+from msgspec.structs import replace
+
+from overfly.model.history import JobHistory
+from overfly.model.job import CAPTURE, Earlier, Moment, Outline, Sight, beside
+from overfly.model.job_format import MAX_LOOKS, MAX_SIGHT_POSITIONS
+
+if TYPE_CHECKING:
+    from overfly.imaging.camera import Framed
+    from overfly.imaging.grid import Bounds
+    from overfly.orders.areas import Tile
+
+
+class Look(NamedTuple):
+    """Where and when a tile of an earlier product was captured."""
+
+    lat: float
+    lon: float
+    time_s: float
+
+
+def looks_of(history: JobHistory) -> dict[Look, Sight | None]:
+    """Return the captures of a delivered job, and all those that it looked back to."""
+    found: dict[Look, Sight | None] = {}
+    for task in (task for task in history.tasks if task.op == CAPTURE):
+        step = history.job.step[task.step]
+        earlier = step.earlier or Earlier(())
+        found |= {Look(*look): sight for look, sight in earlier.sight_of.items()}
+        planned = Sight(step.lat, step.lon, (round(task.start_s, 3),))
+        noted = (it for it in history.captures if (it.lat, it.lon) == (step.lat, step.lon))
+        sight = min(noted, key=lambda it: abs(it.times_s[0] - task.start_s), default=planned)
+        look = Look(step.lat, step.lon, sight.times_s[0])
+        # A history that was thinned without its captures has only the outermost positions of each outline.
+        outline = _boxed(step) if history.is_thinned and not history.captures else step.outline
+        baseline = earlier.beyond or Moment.of_capture(look.time_s, step.baseline_s)
+        found[look] = replace(sight, outline=outline, baseline=baseline)
+    return found
+
+
+def gathered(looks: Mapping[Look, Sight | None]) -> tuple[Sight, ...]:
+    """Return the sights of some looks, with one for all those that differ only in their times."""
+    times_s = defaultdict[Sight, list[float]](list)
+    for look in sorted(looks):
+        if sight := looks[look]:
+            times_s[replace(sight, times_s=())].append(look.time_s)
+    return tuple(replace(sight, times_s=tuple(its)) for sight, its in times_s.items())
+
+
+def shared_out(looks: Mapping[Look, Sight | None], tiles: Sequence["Tile"]) -> Iterator[Earlier]:
+    """Yield the looks under each tile. `change` pools them, so each goes to the nearest."""
+    windows = {look: _window(sight or Sight(look.lat, look.lon, ())) for look, sight in looks.items()}
+    under = {tile: list(_under(tile, windows)) if looks else [] for tile in tiles}
+    pairs = ((remoteness(tile, look), look, tile) for tile in tiles for look in under[tile])
+    nearest = {look: tile for _, look, tile in sorted(pairs, key=itemgetter(0), reverse=True)}
+    for tile in tiles:
+        own = [look for look in under[tile] if nearest[look] == tile] or under[tile]
+        latest = sorted(own, key=attrgetter("time_s"))[-MAX_LOOKS:]
+        sights = gathered({look: looks[look] for look in latest})
+        yield Earlier(tuple(latest), sights=tuple(_affordable(sights)))
+
+
+def remoteness(tile: "Tile", look: Look) -> tuple[float, float]:
+    east_deg = (beside(look.lon, tile.lon) - tile.lon) * math.cos(math.radians(tile.lat))
+    return round(math.hypot(look.lat - tile.lat, east_deg), 6), -look.time_s
+
+
+def _affordable(sights: Sequence[Sight]) -> Iterator[Sight]:
+    """Yield the sights, latest first. Once their outlines would be too many for a command, boxes take their place."""
+    left = MAX_SIGHT_POSITIONS - 4 * len(sights)
+    for sight in sorted(sights, key=lambda sight: -sight.times_s[-1]):
+        left -= max(sum(map(len, sight.outline)) - 4, 0)
+        yield sight if left >= 0 else replace(sight, outline=_boxed(sight))
+
+
+def _boxed(framed: "Framed") -> Outline:
+    return Sight.outline_of(_window(framed).bbox) if framed.outline else ()
+
+
+def _under(tile: "Tile", windows: Mapping[Look, "Bounds"]) -> Iterator[Look]:
+    new = _window(tile)
+    for look, old in windows.items():
+        turn_deg = beside(old.west, new.west) - old.west
+        is_level = old.south < new.north and new.south < old.north
+        if is_level and old.west + turn_deg < new.east and new.west < old.east + turn_deg:
+            yield look
+
+
+def _window(framed: "Framed") -> "Bounds":
+    from overfly.imaging.camera import window_of  # loads NumPy, which most commands can do without
+
+    return window_of(framed)

@@ -23,7 +23,7 @@ from overfly.model.confirming import HEADER, QUESTION
 from overfly.model.errors import InputError, NoAnswer, NotRunning
 from overfly.model.history import JobHistory, PlacedStep
 from overfly.model.incident import Failure, Incident, Incidents
-from overfly.model.job import Delivery, Earlier, JobRecord, Quote
+from overfly.model.job import Delivery, Earlier, JobRecord, Moment, Quote, Sight
 from overfly.model.job_format import GEOTIFF
 from overfly.model.listing import Query
 from overfly.model.own_files import PRODUCT_SIGNS
@@ -286,7 +286,15 @@ def test_a_change_since_an_expired_change_also_looks_back_to_what_that_did(site,
     site.script += [expired_job((51, 4, 9), terms=Terms(key="k", baseline_s=-5, earlier=(Look(51, 4, 2),)))]
     with Client.from_folder(tmp_path) as client:
         job = job_over([Tile(51, 4)], "change", client.since("k"))
-    assert job.steps[0].earlier == Earlier(((51, 4, 2), (51, 4, 9)), -5)
+    sights = (Sight(51, 4, (9,), baseline=Moment(2)),)
+    assert job.steps[0].earlier == Earlier(((51, 4, 2), (51, 4, 9)), -5, sights=sights)
+
+
+@pytest.mark.parametrize(("recipe", "exit_code"), [("mosaic", 0), ("mosiac", 2)])
+def test_a_search_for_a_misspelt_recipe_is_an_error(site, recipe, exit_code):
+    site.script += [(200, {"features": [], "links": []}), (200, {"collections": [{"id": "mosaic"}]})]
+    result = overfly("search", "--recipe", recipe)
+    assert result.exit_code == exit_code and ("mosaic" in result.stderr) == bool(exit_code)
 
 
 def test_a_resolution_and_an_earlier_product_are_turned_into_the_terms_of_an_order(site, tmp_path):

@@ -232,3 +232,30 @@ async def test_a_cancellation_has_one_entry_in_the_audit_trail_though_it_ends_no
         ("ada", "standing_order_cancelled", "watch"),
         ("ada", "order_cancelled", "port"),
     ]
+
+
+@played
+async def test_a_teams_webhook_is_silent_once_the_member_who_put_it_is_revoked() -> None:
+    world, (eve, ada) = World(), (Principal(name, "analyst", team="t") for name in ("eve", "ada"))
+    await add_webhooks(world)
+    world.holders = [eve, ada]
+    await edit_webhook(world, "job", "order")
+    world.holders = [ada]
+    await ask(world, "POST", "/v1/orders", key="port", recipe="mosaic", area=[0, 0, 0.1, 0.1])
+    await world.play(6 * HOUR_S)
+    assert not world.posts and "eve put it" in str(world.books.all(Webhook)[0].trouble)
+    await edit_webhook(world, "job", "order")
+    await world.play(6 * HOUR_S)
+    assert len(world.posts) == 2
+
+
+@played
+async def test_whoever_joins_a_team_can_cancel_their_own_standing_order_and_no_mate_can() -> None:
+    world = World()
+    await place_standing(world, "FREQ=DAILY")
+    world.holders = [Principal("eve", "analyst", team="t")]
+    with pytest.raises(httpx.HTTPStatusError, match="403"):
+        await ask(world, "DELETE", WATCH)
+    world.holders = [Principal("ada", "analyst", team="t")]
+    await ask(world, "DELETE", WATCH)
+    assert world.books.all(StandingOrder)[0].status == "cancelled"

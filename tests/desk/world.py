@@ -168,7 +168,7 @@ class World:
                         self.now_s,
                         0,
                         self.now_s + 3000,
-                        owner=who.name,
+                        owner=who.owner,
                     )
                 )
             return self.latest[job.key].job

@@ -134,10 +134,16 @@ def order(
         if since is not None:
             terms = client.since(_time_or_key(client, since, key), terms)
         if tiles is None:
+            rule, begins = (
+                orders.rule_in(every) if every else None,
+                time_in(starts, "--starts") if starts else None,
+            )
             if dry_run:
-                return orders.show_quote(client.quote_parts(recipe, area, terms, width_km=width_km), as_json)
-            if every:
-                rule, begins = orders.rule_in(every), time_in(starts, "--starts") if starts else None
+                quote = client.quote_parts(
+                    recipe, area, terms, width_km=width_km, schedule=rule, starts=begins
+                )
+                return orders.show_quote(quote, as_json)
+            if rule:
                 standing = client.place_standing_order(
                     recipe, area, rule, terms, starts=begins, width_km=width_km
                 )

@@ -8,6 +8,8 @@ import msgspec
 
 from overfly.client.connection import Connection
 from overfly.client.jobs import job_path
+from overfly.model.errors import InputError
+from overfly.model.fields import suggestion
 from overfly.model.link import DEFAULT_VALID_S, Link, LinkRequest
 
 
@@ -36,8 +38,15 @@ class CatalogueCalls(Connection):
             asked["query"] = {"eo:cloud_cover": {"lte": max_cloud_percent}}
         while asked:
             page = self._ask(dict[str, Any], "POST", "/stac/search", msgspec.json.encode(asked))
+            if recipe and not page["features"]:
+                self._check_collection(recipe)
             yield from page["features"]
             asked = next((link["body"] for link in page["links"] if link["rel"] == "next"), {})
+
+    def _check_collection(self, recipe: str) -> None:
+        known = [it["id"] for it in self._ask(dict[str, Any], "GET", "/stac/collections")["collections"]]
+        if recipe not in known:
+            raise InputError(f"this fleet has no recipe {recipe!r}; {suggestion(recipe, known)}")
 
     def link(self, key: str, valid_s: float = DEFAULT_VALID_S) -> Link:
         """Return a link that opens a job's product without a token, for so many seconds of wall time."""

@@ -66,9 +66,12 @@ class OrderCalls(ProductCalls):
         *,
         width_km: float | None = None,
         resolution_m: float | None = None,
+        schedule: str | None = None,
+        starts: datetime | None = None,
     ) -> OrderQuote:
-        """Do a dry run of `place_order`."""
-        body = msgspec.json.encode(_request(recipe, area, terms, width_km, resolution_m))
+        """Do a dry run of `place_order`, or with a `schedule` of `place_standing_order`."""
+        timing = {} if schedule is None else {"schedule": schedule, "starts": starts}
+        body = msgspec.json.encode(_request(recipe, area, terms, width_km, resolution_m) | timing)
         return decoded(OrderQuote, self._call("POST", "/v1/order-quotes", body, read_s=2 * HUNG_WALL_S))
 
     def order_status(self, key: str) -> Order:

@@ -136,11 +136,14 @@ class Courier:
         return hook
 
     async def _tell(self, its_id: str, body: bytes) -> None:
-        who = await self._desk.acting_for(self._hook.owner)
+        by = self._latest().by
+        who = await self._desk.acting_for(self._hook.owner, by)
         await self._books.refresh()
         trouble: str | None
         if not is_allowed(self._latest().url, self._books.get(Destinations)):
             trouble = "its destination is no longer allowed"
+        elif who is None and by not in (None, self._hook.owner):
+            trouble = f"{by} put it, and has no token in the team; put it again to take it over"
         elif who is None:
             trouble = "its owner has no token"
         else:

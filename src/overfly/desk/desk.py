@@ -17,7 +17,7 @@ class Desk:
     tokens: Tokens
     worker: Worker
 
-    async def acting_for(self, owner: str) -> Principal | None:
-        """Return the rights that an owner has now, or None if no token of theirs may order."""
-        holders = [FIRST_OPERATOR, *await self.tokens.holders()]
+    async def acting_for(self, owner: str, name: str | None = None) -> Principal | None:
+        """Return the rights that an owner has now, or None if no token of theirs may order, or none with `name`."""
+        holders = [it for it in (FIRST_OPERATOR, *await self.tokens.holders()) if name in (None, it.name)]
         return next((it for it in holders if it.owner == owner and not it.is_read_only), None)

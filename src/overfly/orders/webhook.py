@@ -23,6 +23,8 @@ class Webhook(Extensible, frozen=True):
     """What its messages are signed with. A list of webhooks leaves it empty."""
     trouble: str | None = None
     """Why its latest message has not been delivered."""
+    by: str | None = None
+    """The name on the token that put it last. It is called only while that name is its owner's, or in that team."""
 
     @property
     def key(self) -> str:

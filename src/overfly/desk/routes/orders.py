@@ -14,6 +14,7 @@ from overfly.desk import progress
 from overfly.desk.books import area_key
 from overfly.desk.desk import Desk
 from overfly.desk.routes import requests
+from overfly.desk.routes.standing import read_for_quote
 from overfly.model import codec
 from overfly.model.errors import Refused, Unavailable
 from overfly.model.job import ErrorBody, Job, Quote
@@ -65,8 +66,16 @@ def order_routes(desk: Desk) -> APIRouter:
 
     @routes.post("/v1/order-quotes")
     async def quote(request: Request) -> Response:
-        """Ask how an order would be cut, and when each part would arrive. Nothing is reserved."""
-        asked, who = requests.read_as(OrderRequest, await requests.fields_of(request)), holder_of(request)
+        """Ask how an order would be cut, and when each part would arrive. Nothing is reserved.
+
+        It takes the request for a standing order too, and then checks its schedule.
+        """
+        fields, who = await requests.fields_of(request), holder_of(request)
+        asked = (
+            await read_for_quote(desk, fields, who)
+            if "schedule" in fields
+            else requests.read_as(OrderRequest, fields)
+        )
         cuts = await requests.cuts_of(desk, asked, terms := requests.terms_of(desk, asked), who)
         await requests.check_terms(desk, asked.recipe, terms, cuts, who)
         parts, capture_mb, last_wall_s = [], 0.0, time.monotonic() + HUNG_WALL_S
@@ -93,7 +102,7 @@ def order_routes(desk: Desk) -> APIRouter:
         shown = (
             it
             for it in books.all(Order)
-            if holder_of(request).may_see(it) and standing in (None, it.standing)
+            if requests.may_manage(holder_of(request), it) and standing in (None, it.standing)
         )
         by_place = {f"{order.created:%Y%m%d%H%M%S}.{order.key}": order for order in shown}
         places = sorted((place for place in by_place if after is None or place < after), reverse=True)

@@ -45,8 +45,7 @@ def standing_routes(desk: Desk) -> APIRouter:
         cuts = await requests.cuts_of(desk, asked, terms := requests.terms_of(desk, asked), who)
         await requests.check_terms(desk, asked.recipe, terms, cuts, who)
         now = await desk.ground.now()
-        starts = asked.starts or now.replace(second=0)
-        first = await _first_period(desk, asked.schedule, starts, now, who, may_have_begun=True)
+        starts, first = await _beginning(desk, asked, now, who)
         new = StandingOrder(
             key,
             "paused" if asked.paused else "active",
@@ -78,7 +77,7 @@ def standing_routes(desk: Desk) -> APIRouter:
         """List standing orders, newest first. An analyst gets only their own."""
         refuse_other_parameters(request, ())
         await books.refresh()
-        shown = filter(holder_of(request).may_see, books.all(StandingOrder))
+        shown = (it for it in books.all(StandingOrder) if requests.may_manage(holder_of(request), it))
         return as_json(200, sorted(shown, key=lambda standing: standing.created, reverse=True))
 
     @routes.get("/{key}")
@@ -130,6 +129,19 @@ def _read(fields: dict[str, object]) -> StandingRequest:
     except OverflowError:
         raise InputError("starts: lies outside the years 1 to 9999 in UTC; give a nearer time") from None
     return asked
+
+
+async def read_for_quote(desk: Desk, fields: dict[str, object], who: Principal) -> StandingRequest:
+    """Return the request for a standing order, if its schedule could be placed."""
+    await _beginning(desk, asked := _read(fields), await desk.ground.now(), who)
+    return asked
+
+
+async def _beginning(
+    desk: Desk, asked: StandingRequest, now: datetime, who: Principal
+) -> tuple[datetime, Period]:
+    starts = asked.starts or now.replace(second=0)
+    return starts, await _first_period(desk, asked.schedule, starts, now, who, may_have_begun=True)
 
 
 async def _first_period(

@@ -55,13 +55,13 @@ def webhook_routes(desk: Desk) -> APIRouter:
         secret, origin = f"whsec_{base64.b64encode(secrets.token_bytes(24)).decode()}", origin_of(asked.url)
         await books.refresh()
         while True:
-            new = Webhook(name, owner, asked.url, asked.about, secret)
+            new = Webhook(name, owner, asked.url, asked.about, secret, by=holder_of(request).name)
             if not is_allowed(asked.url, books.get(Destinations)):
                 raise Refused(
                     f"url: webhooks may not go there; ask an operator for `overfly webhook allow {origin}`"
                 )
             if old := books.get(Webhook, new.key):
-                new = replace(old, url=asked.url, about=asked.about)
+                new = replace(old, url=asked.url, about=asked.about, by=new.by)
             elif sum(hook.owner == owner for hook in books.all(Webhook)) >= MAX_WEBHOOKS:
                 raise Refused(f"you may have {MAX_WEBHOOKS} webhooks; remove one")
             from_now = {cursor_key(new): codec.encode((await desk.ground.changes(None)).cursor)}

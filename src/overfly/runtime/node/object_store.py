@@ -104,7 +104,7 @@ def _without_settings_in_environment() -> Iterator[None]:
 def _keys_in(file: str) -> tuple[str, str, str]:
     profiles = configparser.ConfigParser(interpolation=None)
     with suppress(OSError, ValueError, KeyError, configparser.Error):
-        profiles.read_string(Path(file).read_text("utf-8-sig"))
+        profiles.read_string(Path(file).read_text("utf-8-sig", errors="replace"))
         own = profiles["default"]
         keys = own["aws_access_key_id"], own["aws_secret_access_key"], own.get("aws_session_token", "")
         if all(key.isascii() and key.isprintable() for key in keys):

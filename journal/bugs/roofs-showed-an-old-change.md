@@ -14,3 +14,6 @@
 
 Small clouds in the earlier scene now leave holes too, where an older scene filled them. With 3% of such cloud over unchanged fields, a second look found data in 65% of the pixels, and 0.6% marked as grown where none had been.
 The fix stays, since the old bug marked 99%. That is part of the known issue of the scraps between holes.
+
+**A later attempt.** The ground between such specks was read finely, and its mean taken as the past. That showed the loss in 621 pixels, where the expected failure asks for over 900.
+But a roof and a small cloud can have the same counts, and a cloud has haze around it. With such clouds on 3% of unchanged forest, 51 pixels were marked, against 14. So the holes stay.

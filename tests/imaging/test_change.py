@@ -266,7 +266,7 @@ def test_a_change_since_a_product_marks_nothing_from_before_it_beyond_its_tile(
     ordered(fleet, box(10, 1, 10.04, 1.1), Terms(), NOON_S, draw, made)
     terms, series = Terms().since(made), list[JobHistory]()
     for day in (1, 3):
-        result, _ = ordered(fleet, box(10, 1, 10.21, 1.1), terms, NOON_S + day * DAY_S, draw, series)
+        result, _ = ordered(fleet, box(10, 1, 10.17, 1.1), terms, NOON_S + day * DAY_S, draw, series)
         assert result.has_data.all() == (day == 3) and not marks(result).any()
         if not is_standing:
             terms = Terms().since([series.pop()])
@@ -342,13 +342,26 @@ def test_a_fine_and_a_coarse_capture_of_the_synthetic_earth_show_the_same_ground
     assert result.has_data.sum() > 2000 and not marks(result).any()
 
 
+@pytest.mark.parametrize("size_mb", [300, 3000])
+def test_two_views_of_one_job_mark_each_narrow_felling_and_no_old_edge(
+    tmp_path: Path, size_mb: float
+) -> None:
+    fields, is_felled = coloured(patches(2, 2, 0.3), FELLED), patches(1, 4, 0.02)
+    before, after = (coloured(is_felled, colour, fields) for colour in (FOREST, FELLED))
+    imager = Imager(fleet_with(tmp_path, on_2026_05_01=before, on_2027_01_05=after))
+    shots = Shot("a-000", 1.1, 10.1, 0, 10, 0), Shot("a-000", 1.1, 10.1, 2 * DAY_S, 35, 130)
+    captures = [imager.capture(shot, 3000, product=False) for shot in shots]
+    result = decode(imager.compute("change", captures, size_mb, product=False))
+    assert set(marks(result)[within(is_felled, result, 0)]) == {True}
+    assert set(marks(result)[within(~is_felled, result, 2)]) == {False}
+
+
 @pytest.mark.xfail(strict=True, reason="roofs that only one scene shows cannot be told from small clouds")
 def test_a_loss_shows_among_roofs_that_no_other_scene_has(tmp_path: Path) -> None:
     gains = gains_among_specks(tmp_path, (FOREST, 1), (FELLED, None))
     assert np.sum(gains <= -16) > 900
 
 
-@pytest.mark.xfail(strict=True, reason="two views cannot be made alike, so a narrow change is taken for blur")
 def test_a_felling_of_one_or_two_pixels_is_no_hole_between_two_captures_of_one_job(tmp_path: Path) -> None:
     before, after = (coloured(patches(1, 4, 0.02), colour) for colour in (FOREST, FELLED))
     imager = Imager(fleet_with(tmp_path, on_2026_05_01=before, on_2027_01_05=after))

@@ -151,6 +151,7 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
     is not done where the inputs hold a before and an after of their own, so a hole in either is a hole.
 
     The past goes through the same camera and the same steps as the present, so unchanged ground gives equal pixels.
+    Two captures have different views, so where that may explain a difference, the earlier one's ground goes that way too.
     Where the two sides cannot be made alike, a difference that their blur may explain is a hole: see `_unresolved`.
     """
     area = union([raster.area for raster in inputs])
@@ -161,12 +162,15 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
     clouded, looks_back = np.zeros(after.shape, np.bool_), np.zeros(after.shape, np.bool_)
     past = Past(grid, twice, inputs, context.earth)
     drawn, rims = past.drawn(), []
-    for raster in inputs:
+    earlier_input, later_input = np.zeros((2, *after.shape), np.uint16)
+    for number, raster in enumerate(inputs, 1):
         rims.append(borrowed := _present(layer, clouded, grid, raster, context))
         past.erase_unseen(layer, raster.shots)
         for part in _painted(grid, raster, borrowed):
             new, last = layer[part], after[part]
             before[part] = np.where(new != 0, last, before[part])
+            earlier_input[part] = np.where(new != 0, later_input[part], earlier_input[part])
+            later_input[part] = np.where(new != 0, number, later_input[part])
             after[part], layer[part] = np.where(new != 0, new, last), 0
             looks_back[part] = (after[part] != 0) & (before[part] == 0) & ~twice[part]
     np.copyto(before, drawn, where=looks_back)
@@ -177,7 +181,18 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
     elif looks_back.any():
         alike = _made_alike(after, grid, inputs, past, context)
         np.copyto(before, alike, where=(is_alike := looks_back & (before != 0) & (alike != 0)))
-    for window, pixels in list(_unresolved(before, after, clouded, grid, inputs)):
+    doubts, is_doubtful = (
+        list(_unresolved(before, after, clouded, grid, inputs)),
+        np.zeros(after.shape, np.bool_),
+    )
+    for window, pixels in doubts:
+        is_doubtful[window] |= pixels & twice[window]
+    if context.makings and is_doubtful.any():
+        past.turn_to_own_captures(inputs, earlier_input * is_doubtful)
+        alike = _made_alike(after, grid, inputs, past, context)
+        np.copyto(before, alike, where=(is_settled := is_doubtful & (alike != 0)))
+        is_alike |= is_settled
+    for window, pixels in doubts:
         after[window][pixels & ~is_alike[window]] = 0
     return Raster(
         as_pixels(_compare(before, after)), grid, area, VEGETATION_CHANGE, scale=1 / 128, offset=-1.0

@@ -68,6 +68,16 @@ class Past:
         for box in (box for shot in shots for box in covered_by(shot, grid)):
             layer[box] *= is_seen[box] | self._left_out[box]
 
+    def turn_to_own_captures(self, inputs: Sequence[Raster], numbers: NDArray[np.uint16]) -> None:
+        """From now on, compare each pixel with the input of that number, counted from 1, or with nothing for 0."""
+        self._labels = np.zeros(numbers.shape, np.uint16)
+        for number, raster in enumerate(inputs, 1):
+            for shot in raster.shots:
+                for box in covered_by(shot, self._grid):
+                    self._labels[box][numbers[box] == number] = self._label(
+                        _Seen(self._earth.as_of_s(shot.time_s))
+                    )
+
     def _find_last_looks(self) -> None:
         labels, unseen = self._labels, np.zeros(self._labels.shape, np.uint16)
         boxes = [(shot.earlier, box) for shot in self._shots for box in covered_by(shot, self._grid)]

@@ -151,7 +151,7 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
     is not done where the inputs hold a before and an after of their own, so a hole in either is a hole.
 
     The past goes through the same camera and the same steps as the present, so unchanged ground gives equal pixels.
-    Two captures have different views, so where that may explain a difference, the earlier one's ground goes that way too.
+    Where the views of two captures may explain a difference, the earlier one's ground goes that way too.
     Where the two sides cannot be made alike, a difference that their blur may explain is a hole: see `_unresolved`.
     """
     area = union([raster.area for raster in inputs])

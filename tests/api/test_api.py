@@ -11,6 +11,7 @@ from urllib.parse import unquote
 
 import aiohttp
 import httpx
+import msgspec
 import pytest
 import uvloop
 
@@ -24,6 +25,7 @@ from overfly.imaging.quicklook import quicklook
 from overfly.imaging.raster import Detections, Shot
 from overfly.model.errors import NotFound
 from overfly.model.future import Future, spawn
+from overfly.model.history import JobHistory
 from overfly.model.job import Answer, JobRecord
 from overfly.model.principal import FIRST_OPERATOR, Principal
 from overfly.runs.calls import Call
@@ -31,6 +33,7 @@ from overfly.runtime.launch.clients import HttpTransport
 from overfly.runtime.layout import LOOPBACK
 from overfly.security.rejections import Rejections
 from overfly.security.tokens import Tokens
+from tests.cli.test_orders import expired_job
 from tests.fleets import small
 from tests.runtime.memory_records import MemoryRecords
 
@@ -141,6 +144,30 @@ def test_a_refusal_for_a_passing_load_says_when_to_come_back() -> None:
         async with session.post(f"{url}/v1/jobs", json={"key": "k"}) as response:
             assert (response.status, response.headers["Retry-After"]) == (409, "4")
             assert (await response.json())["retry_after_s"] == 420
+
+    with_api(scenario)
+
+
+@pytest.mark.parametrize("may_pass", [True, False])
+def test_a_refusal_says_whether_its_cause_may_pass(may_pass: bool) -> None:
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        service.answer = Answer(409, reason="refused: no camera", is_refusal=True, may_pass=may_pass)
+        async with session.post(f"{url}/v1/jobs", json={"key": "k"}) as response:
+            assert (await response.json()).get("may_pass", False) == may_pass
+
+    with_api(scenario)
+
+
+def test_a_client_can_look_back_to_a_job_that_has_expired() -> None:
+    async def history(*_: object, or_captures: bool) -> JobHistory | Answer:
+        _, captures = expired_job((51, 4, 3600))
+        return msgspec.convert(captures, JobHistory) if or_captures else Answer(410, RECORD, "it has expired")
+
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        service.history = lambda *given, **named: spawn(history(*given, **named))
+        with Client([url], "secret") as client:
+            terms = await asyncio.to_thread(client.since, "k")
+        assert terms.earlier == ((51, 4, 3600),)
 
     with_api(scenario)
 

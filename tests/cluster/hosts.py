@@ -5,6 +5,7 @@ import random
 import shutil
 import ssl
 import subprocess
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -13,6 +14,8 @@ from typing import Any
 import httpx
 import psutil
 
+from overfly.audit.check import check
+from overfly.audit.verdict import render
 from overfly.client import Client
 from overfly.runtime.cluster.credentials import HostBundle
 from tests.cluster.fleets import PATIENCE_WALL_S, eventually, family, overfly, survivors, three_site_fleet
@@ -37,6 +40,7 @@ class Hosts:
         self.folder, self.bundles, self._held = folder, folder / "bundles", held
         self.fleet = three_site_fleet(folder)
         self._running: dict[str, subprocess.Popen[str]] = {}
+        self._faults: list[dict[str, object]] = []
 
     def init(self, speed: float, start_in_s: float = 0, *options: object, source: Path | None = None) -> None:
         net = f"127.{random.SystemRandom().randrange(1, 255)}.{random.SystemRandom().randrange(256)}"
@@ -119,6 +123,22 @@ class Hosts:
 
     def erase(self, name: str) -> None:
         shutil.rmtree(self.folder / name)
+
+    def declare(self, kind: str, *names: str) -> None:
+        """Note for `check_record` that a fault of this kind strikes these hosts now."""
+        self._faults += ({"kind": kind, "host": name, "from": time.time()} for name in names)
+
+    def check_record(self, played: Path, *earlier_records: Path) -> Path:
+        """Stop the hosts once they are idle, and return their merged record, which must keep every promise."""
+        names, run, faults = tuple(self._running), self.folder / "run", self.folder / "host_faults.jsonl"
+        eventually(lambda: not any(self.status(name)["busy"] for name in names))
+        self.stop(*names)
+        faults.write_text("\n".join(map(json.dumps, self._faults)))
+        records = (*earlier_records, *(self.folder / name / "record" for name in names))
+        command("merge", self.bundles, played, *records, "--out", run, "--host-faults", faults)
+        verdict = check(run)
+        assert verdict.ok, render(verdict)
+        return run
 
     def client(self) -> Client:
         return Client.from_folder(self.bundles, retry_for_s=PATIENCE_WALL_S)

@@ -5,8 +5,6 @@ from pathlib import Path
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from overfly.audit.check import check
-from overfly.audit.verdict import Rule
 from overfly.client import Client
 from overfly.model.overview import Overview
 from overfly.runtime.cluster.file import read_cluster
@@ -114,7 +112,7 @@ def test_a_host_joins_and_a_satellite_retires_under_load(tmp_path: Path) -> None
         command("cluster", "add-host", hosts.bundles, f"new={address}", "--fleet", second)
         hosts.start("new")
         with (
-            overfly("play", hosts.bundles, "--workload", workload, "--out", played, "--linger", 0) as load,
+            overfly("play", hosts.bundles, "--workload", workload, "--out", played) as load,
             hosts.client() as operator,
         ):
             eventually(lambda: any(operator.jobs()), load)
@@ -125,9 +123,4 @@ def test_a_host_joins_and_a_satellite_retires_under_load(tmp_path: Path) -> None
         eventually(lambda: sum(hosts.status(name)["nodes"] for name in NAMES) == nodes - 1)
         assert others_files() == files
         assert [hosts.status(name)["crashes"] for name in (*NAMES, "new")] == [0] * 4
-        hosts.stop(*NAMES, "new")
-    parts = (tmp_path / name / "record" for name in (*NAMES, "new"))
-    command("merge", hosts.bundles, played, *parts, "--out", out := tmp_path / "out")
-    assert (
-        not {Rule.CONTACT, Rule.TERMINALS, Rule.CAPTURE, Rule.STORAGE, Rule.EVENTS} & check(out).counts.keys()
-    )
+        hosts.check_record(played)

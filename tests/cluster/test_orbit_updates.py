@@ -8,8 +8,6 @@ from random import Random
 
 import pytest
 
-from overfly.audit.check import check
-from overfly.audit.verdict import Rule
 from overfly.client import Client
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.fleet_file import load_fleet
@@ -120,27 +118,17 @@ def test_a_replaced_host_hears_of_new_orbits_and_the_merged_record_has_them(tmp_
         eventually(lambda: all(map(all_have_heard, NAMES)))
         hosts.await_serving()
         hosts.stop("h1", kill=True)
+        hosts.declare("dropout", "h1")
+        lost_record = (tmp_path / "h1/record").rename(tmp_path / "old-h1")
         hosts.erase("h1")
         hosts.start("h1")
         hosts.await_serving()
         eventually(lambda: all_have_heard("h1"))
         write_workload(tmp_path / "jobs.jsonl", [Submission(0, JOB)])
-        command(
-            "play",
-            hosts.bundles,
-            "--workload",
-            tmp_path / "jobs.jsonl",
-            "--out",
-            tmp_path / "played",
-            "--linger",
-            0,
-        )
-        hosts.stop(*NAMES)
+        command("play", hosts.bundles, "--workload", tmp_path / "jobs.jsonl", "--out", tmp_path / "played")
+        out = hosts.check_record(tmp_path / "played", lost_record)
     assert all(any((tmp_path / name).glob("disks/contacts/*/*_*_*.parcel")) for name in NAMES)
-    parts, out = (tmp_path / name / "record" for name in NAMES), tmp_path / "out"
-    command("merge", hosts.bundles, tmp_path / "played", *parts, "--out", out)
     assert (
         load_fleet(out / "fleets/2/fleet.toml").satellites
         == load_fleet(tmp_path / "version-3.toml").satellites
     )
-    assert not {Rule.CONTACT, Rule.TERMINALS, Rule.CAPTURE} & check(out).counts.keys()

@@ -161,3 +161,17 @@ def test_a_refusal_says_whether_other_jobs_may_be_its_cause(tmp_path: Path) -> N
     assert refusal.may_pass and refusal.retry_after_s is None and refusal.limit is None, refusal
     too_late = stage.ask(stage.leader(), "submit", "b", asking(chain("b"), window=window(-24, 0)))
     assert too_late.is_refusal and not too_late.may_pass
+
+
+def test_the_check_excuses_a_job_whose_only_satellite_was_lost_long_before_its_slot(tmp_path: Path) -> None:
+    one_camera = (
+        '[[variant]]\nsatellites = ["*"]\ncamera = false\n[[variant]]\nsatellites = ["s-000"]\ncamera = true'
+    )
+    stage = Stage(tmp_path, asking(chain(deadline_s=86_400), window=window(12, 24)), policy=one_camera)
+    stage.until("booked")
+    capture = stage.plan("a").tasks[0]
+    stage.run(3600)
+    stage.strike("dropout", capture.node)
+    stage.run(90_000)
+    assert stage.keeps_every_promise().figures["failed"] == 1
+    assert max(event["t"] for event in stage.all("failure", jobs=["a"])) < capture.start_s

@@ -139,14 +139,6 @@ def test_every_promise_holds_under_hardship(family: range) -> None:
     assert problems(family[:6]) == {}
 
 
-def test_the_check_excuses_a_job_whose_only_satellite_was_lost_long_before_its_slot() -> None:
-    assert play(60_921_633).problems == []
-
-
-def test_a_cloudy_look_is_not_copied_again_and_again_for_word_of_its_copies_at_stations() -> None:
-    assert play(60_761_029).problems == []
-
-
 def test_surplus_copies_are_deleted_in_time_in_an_overloaded_sparse_fleet() -> None:
     assert play(41_731_009).problems == []
 

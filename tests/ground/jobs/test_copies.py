@@ -2,6 +2,7 @@
 
 from itertools import combinations
 
+import pytest
 from msgspec.structs import replace
 
 from overfly.ground.estimation.holders import Holders
@@ -11,7 +12,7 @@ from overfly.ground.jobs.attempts import Attempts
 from overfly.ground.jobs.copies import Copies
 from overfly.model.messages import Holding, Sending
 from tests.ground.jobs.transcript import recapture
-from tests.ground.one_job import CAMERA, CAPTURE, FLEET, JOB, MERGER, OTHER, PLAN, PRODUCT, Ground
+from tests.ground.one_job import CAMERA, CAPTURE, FLEET, JOB, MERGER, OTHER, PLAN, PRODUCT, STATION, Ground
 
 SLOW = replace(PLAN, delivery_s=20_000)
 OTHERS = FLEET.names[5:10]
@@ -129,3 +130,16 @@ def test_an_order_says_which_pieces_each_keeper_is_counted_on_for() -> None:
     order = ground.copies.release_orders(SLOW)[OTHERS[4]]
     shares = [{piece for _, piece in order.kept_by(keeper)} for keeper in OTHERS[:4]]
     assert shares == [{0, 1}, {0, 1}, {0}, {1}]
+
+
+@pytest.mark.parametrize("is_cloudy", [True, False])
+def test_word_of_a_cloudy_look_names_a_satellite_though_a_station_reported_it_last(is_cloudy: bool) -> None:
+    """A look needs a second holder in orbit, so word of a station would have it copied again and again."""
+    ground = Owner()
+    ground.at(4000)
+    ground.hears(CAMERA, cloudy=((CAPTURE, 90),) * is_cloudy)
+    ground.hears(OTHER)
+    ground.at(4010)
+    ground.hears(STATION)
+    (sighting,) = ground.copies.sightings(STATION, SLOW, 0)[CAMERA].sightings
+    assert sighting.holder == (OTHER if is_cloudy else STATION)

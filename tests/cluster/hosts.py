@@ -125,7 +125,7 @@ class Hosts:
         shutil.rmtree(self.folder / name)
 
     def declare(self, kind: str, *names: str) -> None:
-        """Note for `check_record` that a fault of this kind strikes these hosts now."""
+        """Note for `check_record` that a fault of this kind has just struck these hosts."""
         self._faults += ({"kind": kind, "host": name, "from": time.time()} for name in names)
 
     def check_record(self, played: Path, *earlier_records: Path) -> Path:

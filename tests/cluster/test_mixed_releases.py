@@ -1,5 +1,6 @@
 """Hosts whose releases cannot serve together refuse each other, say so, and lose nothing."""
 
+import time
 from pathlib import Path
 
 import pytest
@@ -7,10 +8,15 @@ import pytest
 from overfly.client import Client, NoAnswer
 from overfly.model.codec import OTHER_PROTOCOL
 from overfly.runtime.cluster.credentials import HostBundle
-from tests.cluster.fleets import events, eventually
+from overfly.workloads.generate import make_workload
+from overfly.workloads.workload import Submission, write_workload
+from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, overfly
 from tests.cluster.hosts import NAMES, command, hosts_in
 from tests.cluster.releases import EARLIER_COMMITS, earlier_source
 from tests.migrations.make_examples import job
+from tests.swarm.jobs import Json
+
+SPEED = 100
 
 
 @pytest.mark.parametrize("commit", EARLIER_COMMITS)
@@ -18,7 +24,7 @@ def test_a_host_that_is_upgraded_alone_stays_out_until_the_others_follow(tmp_pat
     if (earlier := earlier_source(commit)) is None:
         pytest.skip("this checkout lacks the git history of earlier releases")
     with hosts_in(tmp_path) as hosts:
-        hosts.init(100, source=earlier)
+        hosts.init(SPEED, source=earlier)
         hosts.start(*NAMES, source=earlier)
         hosts.await_ready()
         client, bundle = hosts.client(), HostBundle.open(hosts.bundles)
@@ -46,3 +52,43 @@ def test_a_host_that_is_upgraded_alone_stays_out_until_the_others_follow(tmp_pat
         assert client.wait("after").status == "delivered"
         hosts.stop("h0")
         assert "reads only formats" in command(*hosts.arguments("h0"), fails=True, source=earlier)
+
+
+def without_change(asked: Json) -> Json:
+    """The two releases give other bytes for `change`, and the check knows only those of this one."""
+    steps = [step | {"op": "orthorectify"} if step["op"] == "change" else step for step in asked["steps"]]
+    return asked | {"steps": steps}
+
+
+def test_an_upgrade_under_load_keeps_every_promise(tmp_path: Path) -> None:
+    """The earlier release's client plays the workload, while first one host is upgraded and then the others."""
+    if (earlier := earlier_source(EARLIER_COMMITS[-1])) is None:
+        pytest.skip("this checkout lacks the git history of earlier releases")
+    workload, played = tmp_path / "jobs.jsonl", tmp_path / "played"
+    with hosts_in(tmp_path) as hosts:
+
+        def upgrade(*names: str) -> None:
+            for name in names:
+                hosts.stop(name)
+                hosts.declare("reboot", name)
+            hosts.start(*names)
+
+        hosts.init(SPEED, source=earlier)
+        hosts.start(*NAMES, source=earlier)
+        hosts.await_ready()
+        from_s = round(HostBundle.open(hosts.bundles).cluster.mission_s(time.time())) + 30 * SPEED
+        jobs = make_workload(1, 60, 3, max_tiles=2, deadline_s=60_000)
+        write_workload(workload, [Submission(from_s + line.at_s, without_change(line.job)) for line in jobs])
+        with (
+            overfly("play", hosts.bundles, "--workload", workload, "--out", played, source=earlier) as player,
+            hosts.client() as client,
+        ):
+            eventually(lambda: any(it.status == "delivered" for it in client.jobs()), player)
+            upgrade("h1")
+            eventually(lambda: events(tmp_path / "h1" / "record", "rejected"))
+            upgrade("h0", "h2")
+            hosts.await_ready()
+            assert player.wait(PATIENCE_WALL_S) == 0, player.communicate()[1]
+            assert {it.status for it in client.jobs()} == {"delivered"}
+        run = hosts.check_record(played)
+    assert not {event["kind"] for event in events(run, "failure")} & {"damaged", "corrupt", "crash", "bug"}

@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import math
 import os
 import sqlite3
 import sys
@@ -168,14 +169,19 @@ class ProcessHost:
         return store_deadline_s(self, closes_s)
 
     def follow_world(self) -> None:
+        almanac, digest = self.true_orbits, self.true_orbits.digest
         if self._world.catch_up():
-            self.radio.follow_new_orbits()
+            new = almanac.after(almanac.number_of(digest))
+            self.radio.follow_new_orbits(min((version.from_s for version in new), default=math.inf))
 
     def point(self, contact: Contact) -> None:
         self.radio.point(contact)
 
     def cancel(self, contact: Contact) -> None:
         self.radio.cancel(contact)
+
+    def uncancel(self, contact: Contact) -> None:
+        self.radio.resume(contact)
 
     def transmit(self, peer: str, bundle: Bundle) -> None:
         self.radio.transmit(peer, bundle)
@@ -232,9 +238,6 @@ class StationProcessHost(ProcessHost):
             name, addresses, self.link_faults.cut, self.identity, fleet.sites, message_bytes(fleet)
         )
         self.network.has_retired = lambda node: fleet.has_retired(node, self.now())
-        quiet = Identity(deployment.credentials, name, Rejections(lambda *_, **__: None))
-        self.spare_network = Terrestrial(name, addresses, self.link_faults.cut, quiet)
-        """For the stand-in's thread, which may not write to the event log."""
         self.witness = self.network.witness = Witness(deployment.folders.node(name), deployment.fleet.sites)
 
     def tell(self, station: str, message: bytes) -> None:

@@ -42,9 +42,16 @@ class Hosts:
         self._running: dict[str, subprocess.Popen[str]] = {}
         self._faults: list[dict[str, object]] = []
 
-    def init(self, speed: float, start_in_s: float = 0, *options: object, source: Path | None = None) -> None:
+    def init(
+        self,
+        speed: float,
+        start_in_s: float = 0,
+        *options: object,
+        source: Path | None = None,
+        names: tuple[str, ...] = NAMES,
+    ) -> None:
         net = f"127.{random.SystemRandom().randrange(1, 255)}.{random.SystemRandom().randrange(256)}"
-        hosts = [f"--host={name}={net}.{i + 1}" for i, name in enumerate(NAMES)]
+        hosts = [f"--host={name}={net}.{i + 1}" for i, name in enumerate(names)]
         timing = ("--speed", speed, "--start-in", start_in_s, "--first-port", 9000)
         command(
             "cluster", "init", self.bundles, "--fleet", self.fleet, *hosts, *timing, *options, source=source

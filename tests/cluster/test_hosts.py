@@ -45,22 +45,34 @@ def product(hosts: Hosts, key: str) -> bytes:
         return client.product(key)
 
 
-def test_a_first_start_is_no_restart_and_a_second_is(hosts: Hosts) -> None:
-    def restarts() -> set[str]:
-        with hosts.client() as client:
-            incidents = client.incidents(limit=500).incidents
-        return {it.about[0] for it in incidents if it.state == "restarted" or "restarted" in it.failures}
+def restarts(hosts: Hosts) -> set[str]:
+    with hosts.client() as client:
+        incidents = client.incidents(limit=500).incidents
+    return {it.about[0] for it in incidents if it.state == "restarted" or "restarted" in it.failures}
 
+
+def test_a_first_start_long_after_the_others_is_no_restart(tmp_path: Path) -> None:
+    with hosts_in(tmp_path) as hosts:
+        hosts.init(SPEED, names=(*NAMES, "early", "late"))
+        hosts.start(*NAMES, "early")
+        hosts.await_ready()
+        hosts.start("late")
+        late = HostBundle.open(hosts.bundles).cluster.hosts[-1]
+        eventually(lambda: any(map(hosts.has_heard, late.nodes)))
+        assert restarts(hosts) == set()
+
+
+def test_a_first_start_is_no_restart_and_a_second_is(hosts: Hosts) -> None:
     hosts.start(*NAMES)
     deliver(hosts, "first")
-    assert restarts() == set()
+    assert restarts(hosts) == set()
     bundle = HostBundle.open(hosts.bundles)
     # A restart shows only against an earlier start, so take a satellite that has been heard.
     satellite = eventually(
         lambda: next((s.name for s in bundle.fleet.satellites if hosts.has_heard(s.name)), None)
     )
     hosts.kill_node(satellite)
-    assert eventually(restarts) == {satellite}
+    assert eventually(lambda: restarts(hosts)) == {satellite}
 
 
 def test_a_replaced_site_never_founds_and_old_disks_bring_all_back(hosts: Hosts, tmp_path: Path) -> None:

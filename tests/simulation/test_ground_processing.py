@@ -107,6 +107,19 @@ def test_a_product_whose_second_site_is_lost_is_booked_to_another_and_no_step_ru
     stage.keeps_every_promise()
 
 
+def test_a_second_site_that_is_back_before_the_product_lands_causes_no_repair(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, two_tiles() | {"not_before_s": 7200}, shape="ground")
+    stage.until("booked")
+    stage.run(1800)
+    plan = stage.plan("a")
+    (second,) = set(plan.sites) - {plan.tasks[-1].node}
+    stage.strike("pause", second, for_s=1800)
+    stage.run(1500)
+    assert second in stage.ground_control.state.down()
+    stage.keeps_every_promise()
+    assert not stage.all("replanned")
+
+
 def test_a_station_that_alone_has_a_product_is_not_taken_for_its_own_second_holder(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

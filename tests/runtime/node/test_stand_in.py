@@ -5,6 +5,7 @@ import signal
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 import uvloop
@@ -78,3 +79,20 @@ def test_a_stand_in_that_was_paused_with_its_station_says_nothing_until_it_is_br
     assert not stand_in.look()
     wall_s += BEAT_WALL_S
     assert stand_in.look() == {"svalbard": b"new"}
+
+
+def test_a_station_does_not_go_on_if_the_line_of_its_stand_in_fails() -> None:
+    async def be_busy(stand_in: StandIn) -> None:
+        running = asyncio.create_task(process.run(stand_in, addresses, lambda _: False))
+        while not running.done():
+            stand_in.brief(lambda: {"svalbard": b"alive"})
+            await asyncio.wait([running], timeout=CALL_WALL_S)
+        await running
+
+    with ExitStack() as held:
+        addresses = lay_out_locally(small(), held).addresses("terrestrial")
+        process = StandInProcess("oregon", Mock(call=AsyncMock(side_effect=KeyError)))
+        held.callback(os.waitpid, process.pid, 0)
+        held.callback(os.kill, process.pid, signal.SIGKILL)
+        with pytest.raises(OverflyError, match="stand-in has ended"):
+            uvloop.run(in_time(be_busy(StandIn(lambda: 0)), HUNG_WALL_S))

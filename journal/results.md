@@ -228,8 +228,8 @@ The swarm played 179,760 new ordinary seeds: 26,880 at `d4dd9b3`, 64,560 at `7e0
 In 23104355 the fleet has one control site and two other stations. For two of those hours both were down, which the check does not allow for. In the 84 minutes before, messages were
 being lost, and the scrubber came to that product only once. We guessed that it had passed over a station which was unheard for a moment, and a rule for that changed nothing.
 
-Of some 9,000 seeds with overload, variation, ground processors, flight limits or cloud, these remain. 60710227 and 45710135 broke the bound on repairs, and the second passes now for a reason
-that we did not trace. In 60710325 a job that waits for daylight was admitted late, after an outage, and began only after the run's limit.
+Of some 9,000 seeds with overload, variation, ground processors, flight limits or cloud, these remain. 60710227 and 45710135 broke the bound on repairs, and have
+[since been traced](bugs/two-seeds-broke-the-bound-on-repairs.md). In 60710325 a job that waits for daylight was admitted late, after an outage, and began only after the run's limit.
 
 An independent client and judge, written from the contract, recorded 631,000 calls under 882 faults in 15 runs on real processes, the last and shortest at `b480224`. No promise was broken.
 They found that a satellite sent pieces which it had released, which is mended.

@@ -21,4 +21,4 @@ and products must come down elsewhere. A call on the records that takes over 5 s
 
 **Tests.** With only the first two causes mended, 11 of 15 submissions still got 503. With the third too, two runs had 6 and 3 of 16, delivered 16 and 14 jobs, and had no election.
 
-**Cost.** `tests/runtime/etcd/test_slow_records.py`, `test_a_call_does_not_time_out_while_the_api_process_works_on_it` and `test_a_site_whose_syncs_are_slow_keeps_a_piece_from_another_station`.
+**Cost.** `tests/runtime/etcd/test_slow_records.py`, `test_a_call_does_not_time_out_while_the_api_process_works_on_it` and `test_a_site_whose_syncs_are_slow_stores_a_piece_in_time_when_it_comes_again`.

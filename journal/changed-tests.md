@@ -1,0 +1,73 @@
+# Are the changed tests as strict as they were?
+
+A review (model-run) went through tests that had been changed or removed, none of which it had written. A verdict that names a mutation rests on an experiment:
+the source was changed in a copy, and the test was run on that. *Read* means that only the two texts were compared. The review found no new bug in the product.
+
+## What had been lost
+
+| test | what was lost | now | the mutation that fails it |
+|---|---|---|---|
+| `test_loop_errors.py` | `dcfe2384` wrote over two tests. | Both are back. | A write to a closed connection ends the node; no error on a connection does. |
+| a site that lags for minutes | `6b25e624` changed the trigger of an expected failure. The old trigger also silences the stand-in, and still fails. | It is an expected failure again, in `known_issues/test_lags.py`. | The newer test fails without a stand-in. |
+| `test_fleet_changes.py`, `test_orbit_updates.py` | The five promises were left out of the verdict. | Both demand the whole verdict. They let the stores empty, and the second declares its lost host. | None was tried. |
+| `test_mixed_releases.py` | It had neither load nor check. | A second test upgrades under load. | None was tried. |
+| seed 60921633 | It passes without its fix. | A scenario in `test_capture_terms.py` replaces it. | The check does not ask `took_slot`. |
+| seed 60761029 | It was reported to have drifted. | A test in `ground/jobs/test_copies.py` replaces it. | Word of a look may name a station. |
+| a stand-in whose line fails | It went when the stand-in became a process. | It is back, for the process. | The child ignores a failed duty. |
+
+The first draft of the upgrade under load failed the check for two reasons of its own. It dated each fault from the signal, and not from the stop.
+And its jobs had `change` steps, for which the two releases give other bytes on purpose. They now end with another operation.
+
+## Tests that nobody had seen fail
+
+| bug | without the fix | what was added |
+|---|---|---|
+| desk 2, user 6, and the clerk's error in one order | Each test fails. | Nothing. |
+| desk 9 | It fails if the client reads the STAC item, but passes if it does not send `or_captures`. | A test of the client against the API. |
+| `may_pass` | The leader's and the desk's tests fail, but neither crosses the API. | A test of the API. |
+| K82 | The scenario fails. The test on real processes passes, even if no host says that a start is its first. | A host that starts late, which fails in that case. |
+| K84 | See [its page](bugs/two-seeds-broke-the-bound-on-repairs.md). | A site that is back in time. |
+
+## Changed, and as strict
+
+| test | verdict |
+|---|---|
+| a job that is named for a wait that it never had (`02139a07`) | The old trigger is an expected failure again, in `known_issues/test_blame.py`. Read. |
+| `test_controller.py` | The cases with blame are now in `test_confirmations.py`, and fail if blame is ignored. |
+| `test_tutorial.py`, `cluster/test_console.py` | Every assertion is in `test_manual.py` or `browser.py`. Read. |
+| `test_folders.py`, `test_imager.py`, `test_products.py`, `test_unread_reports.py`, `cli/test_orders.py`, `test_pacing.py` | Numbers, names or the form of answers have changed. Read. |
+| `test_new_orbits.py`, `test_joining_and_leaving.py`, `test_up.py`, `test_overrun.py`, `test_custody.py`, a plug-in's overrun | Each demands as much or more. Read. |
+| the stand-ins in `backup/test_backups.py` and `api/test_console.py`; `inherit` in `test_stops.py` | They give what a real site or host now gives, and the assertions are the same. Read. |
+| `satellite/test_core.py`, `test_setbacks.py`, contacts that new orbits trim | They state the new behaviour as exactly. Read. |
+| `test_tokens.py` | Each token has a record of its own now, and each record is still decoded once. Read. |
+| the `store` invariant | It also counts pieces that wait to come again, and a scenario shows that those go. Read. |
+| the third copy | It asks for readiness itself, and fails if that does not read the deliveries. |
+| overfilled stores | The case with `store_full` fails if no room is sought. The old set-up alone no longer would. |
+| a fifth of the memory | Only its parameter's name has changed. Read. |
+| a plain client that was turned away | It names the job now, and fails if the leader ignores the wait. |
+| a job whose stations never write in time | It no longer asks for an `overrun`, since its writes take no time. It fails if slow pieces are not awaited. |
+
+## Expected failures that did not go as the same test
+
+Every other one that has gone since `0096d7f5` has its old body, or a stricter one, apart from the third copy's above.
+
+| test | why it could not stay | its replacement |
+|---|---|---|
+| slow syncs, with its sibling for pieces from stations | It wanted a piece stored half a wall second after its last byte, and the contract allows a quarter. | The piece is stored when it comes again. Three cases fail if it is not awaited. Syncs of three seconds remain an expected failure. |
+| a call that holds the interpreter's lock | It started the thread that is gone. | It fails if the stand-in is a thread again. |
+| an open pass that new orbits end | Simulated radios cannot show it. | It is on real radios, and fails if an open contact keeps its end. |
+
+## Changed with the rule that they test
+
+These were only read.
+
+- `test_hosts.py` now needs `accept-loss` once every plain station is empty. That is [the cost of a fix](bugs/an-empty-station-vouched-for-old-disks.md).
+- `test_alerts.py` fills all sites but one, since [one full site stops no job](bugs/ground-disks-had-no-account.md).
+- `test_orbit_updates.py` expects a repeated ephemeris to leave its burn planned, as its name always said.
+- `test_lending.py` and `test_exposures.py` each lost a test of mixed releases, which now refuse each other.
+
+## What could not be checked
+
+`e03468f4` was said to have loosened the manual's test of a rehearsal. That commit adds the file, and [the commits before it are gone](a-change-that-ci-refused.md).
+The test starts its hosts again if they are not up before the first fault is due, but it plays the workload once and demands the whole verdict.
+A restore beside the live fleet is tested in `cluster/test_object_store.py`.

@@ -187,6 +187,14 @@ def test_a_job_goes_elsewhere_if_the_disk_of_its_station_fills_up(tmp_path: Path
     assert not stage.all("stored", node=join.node)
 
 
+def test_repairs_leave_a_full_station_that_has_only_some_of_the_inputs(tmp_path: Path, disks: Disks) -> None:
+    stage, join = merging_on_the_ground(tmp_path)
+    stage.until("stored", node=join.node)
+    disks.leave(stage, NOT_A_BYTE, join.node)
+    stage.run(6 * 3600)
+    assert stage.record("a").status == "delivered" and len(stage.all("replanned")) <= 3
+
+
 def test_a_station_writes_no_output_that_has_no_room(tmp_path: Path, disks: Disks) -> None:
     stage, join = merging_on_the_ground(tmp_path)
     while not all(map(site(stage, join.node).store.label, join.inputs)):

@@ -21,6 +21,9 @@ class Precautions:
         """The satellites that are avoided while their stores hold more than this."""
         self._full_disks: set[str] = set()
         """The stations that are avoided while their disks are full, though they have the job's inputs."""
+        self._refusing: set[str] = set()
+        """The full stations that have broken two plans in a row, as they do if they refuse the job's pieces."""
+        self._avoids_refusing = True
         self._guessed: set[tuple[Output, str]] = set()
         """The copies in relays' trails that repairs have been offered."""
         self.trusts_trail = True
@@ -35,6 +38,8 @@ class Precautions:
         """
         self._note_silent(live, blamed)
         self._note_full(live)
+        self._refusing |= blamed.intersection(live.revisions[-1].about)
+        self._refusing &= self._state.membership.full if self._avoids_refusing else set()
         guessed = (copy for copy in live.plan.copies if (copy.output, copy.node) in self._guessed)
         self.trusts_trail = self.trusts_trail and not any(map(self._was_shed, guessed))
         self._guessed.update((copy.output, copy.node) for _, copy in progress.trail)
@@ -46,6 +51,7 @@ class Precautions:
             *self._silent_s,
             *self._full_mb,
             *self._full_disks,
+            *self._refusing,
             *self._unable(progress),
             *stranded,
             *failing,
@@ -69,6 +75,8 @@ class Precautions:
         """Allow one more try on nodes that are avoided, now that a repair is refused. Return whether there were any."""
         if self.crowded_out():
             self._yields_to_lone_pieces = False
+        elif self._refusing:
+            self._refusing, self._avoids_refusing = set(), False
         elif self._failing():
             self._errors_overlooked = len(self._telemetry.failed_on)
         elif (

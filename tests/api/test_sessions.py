@@ -35,7 +35,7 @@ def test_a_client_outlasts_a_restart_and_tells_a_stranger_nothing(monkeypatch: p
         monkeypatch.setattr(httpx.HTTPTransport, "handle_request", lambda _, it, run=run: answer_of(run, it))
         assert [client._call("GET", "/v1/fleet").status_code for _ in range(2)] == [200, 200]
     monkeypatch.setattr(httpx.HTTPTransport, "handle_request", stranger)
-    with pytest.raises(InputError, match="not accepted"):
+    with pytest.raises(InputError, match=r"not accepted.*other ports; connect again"):
         client._call("GET", "/v1/fleet")
     assert overheard and not any(TOKEN in it.headers["Authorization"] for it in overheard)
     assert {answer_of(b"third", it).status_code for it in overheard} == {401}

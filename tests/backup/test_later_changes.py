@@ -70,8 +70,11 @@ async def test_an_order_that_was_cancelled_since_the_backup_makes_no_job_after_a
 
 
 class DeletedBeforeItsCopy(Removing):
+    """Another product, which had been copied already, was deleted just before."""
+
     def trail(self, query: object = None) -> Iterator[AnyEntry]:
-        yield DELETION
+        yield replace(DELETION, number=2)
+        yield replace(DELETION, subject="archived")
         yield from super().trail(query)
 
 

@@ -181,12 +181,15 @@ class _Copier:
 
     def _trail(self, snapshot: Snapshot) -> list[AnyEntry]:
         """Return the audit trail as it was at the snapshot, with the later deletions that the backup holds."""
-        return [
-            entry
-            for entry in self._client.trail()
-            if entry.number <= snapshot.trail.get(entry.topic, entry.number)
-            or (entry.action == "product_deleted" and entry.subject in self._gone)
-        ]
+        entries, deletions = list[AnyEntry](), list[AnyEntry]()
+        for entry in self._client.trail():
+            if entry.number <= snapshot.trail.get(entry.topic, entry.number):
+                entries.append(entry)
+            elif entry.action == "product_deleted" and entry.subject in self._gone:
+                deletions.insert(0, entry)
+        # A topic's numbers have no gaps.
+        numbered = enumerate(deletions, snapshot.trail.get("deletions", 0) + 1)
+        return [replace(entry, number=number) for number, entry in numbered] + entries
 
     def _history(self, record: JobRecord) -> JobHistory:
         """Return the history of the job that `record` describes, with `record` as the job's state.

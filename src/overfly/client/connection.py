@@ -30,7 +30,7 @@ from overfly.model.errors import (
     Refused,
 )
 from overfly.model.job import ErrorBody
-from overfly.model.sessions import RUN, SESSION, session_of, ticket_in
+from overfly.model.sessions import PREFIX, RUN, SESSION, session_of, ticket_in
 
 T = TypeVar("T")
 AnyPath = str | PathLike[str]
@@ -338,6 +338,11 @@ def _checked(response: httpx.Response) -> httpx.Response:
         return response
     complaint = _complaint(response)
     match response.status_code:
+        case 401 if PREFIX in response.request.headers.get("Authorization", ""):
+            raise InputError(
+                "the token's session was not accepted: the token has been revoked, or the fleet has restarted on "
+                "other ports; connect again, with the URLs and the token in its endpoints.json"
+            )
         case 401:
             raise InputError("the token was not accepted; use the one in this fleet's endpoints.json")
         case 404 if complaint.reason in (NO_SUCH_PAGE, _in_words(response)):

@@ -37,7 +37,7 @@ from overfly.model.listing import Changes, Page, Query
 from overfly.model.messages import Run
 from overfly.model.ports import SiteHost
 from overfly.model.principal import Principal
-from overfly.model.timeouts import HUNG_WALL_S, LEADER_WALL_S, ROUND_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, HUNG_WALL_S, LEADER_WALL_S, ROUND_WALL_S
 
 DATED_WALL_S = HUNG_WALL_S
 """The wait for a job that is made from dates. Its client's next try makes another, which would be planned anew."""
@@ -95,6 +95,8 @@ class JobService:
                 return BUSY
             wall_s = DATED_WALL_S if dates_s else LEADER_WALL_S
             came_s = received_s - this_try.queued_s
+            # A client begins to count before its first try has left, and no capture may come too early.
+            waited_wall_s = max(0.0, (this_try.waited_wall_s or 0) - BEAT_WALL_S)
             answer = await self._calls.ask_for_change(
                 wall_s,
                 is_waiting,
@@ -107,7 +109,7 @@ class JobService:
                 tried_s=self._membership.first_tries.tried_s(this_try, received_s),
                 queued_s=min(received_s, this_try.queued_s),
                 turned_away_s=self._gate.hand_over_turned_away(),
-                surely_waited_s=self._membership.speeds.passed_s(this_try.waited_wall_s or 0, came_s),
+                surely_waited_s=self._membership.speeds.passed_s(waited_wall_s, came_s),
             )
             self._gate.note(who.name, job, answer)
             return answer

@@ -6,8 +6,11 @@ import json
 import sqlite3
 import zipfile
 from collections.abc import Callable, Coroutine, Iterator
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing
 from datetime import UTC, datetime, timedelta
+from functools import partial
+from multiprocessing import get_context
 from pathlib import Path
 from typing import Any
 
@@ -41,9 +44,10 @@ def write_area(path: Path, shape: shapely.Geometry, crs: str = "EPSG:4326") -> P
         shape, Transformer.from_crs(4326, crs, always_xy=True).transform, interleaved=False
     )
     driver = "KML" if path.suffix == ".kml" else None
-    pyogrio.raw.write(
-        path, np.array([there.wkb], object), [], [], geometry_type=shape.geom_type, crs=crs, driver=driver
-    )
+    write = partial(pyogrio.raw.write, geometry_type=shape.geom_type, crs=crs, driver=driver)
+    # A process that has read an area's file, as an earlier test's may have, has lost most of GDAL's drivers.
+    with ProcessPoolExecutor(1, get_context("spawn")) as fresh:
+        fresh.submit(write, path, np.array([there.wkb], object), [], []).result()
     return path
 
 

@@ -114,6 +114,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [the fault check of removals and fleet changes](fault-check-of-removals-and-fleet-changes.md) | batches, expiry, an object store, and nodes that come and go |
 | [fault check before 0.3.0](fault-check-before-0.3.0.md) | The fault check before 0.3.0 |
 | [rolling upgrades](rolling-upgrades.md) | Upgrades one host at a time |
+| [changed tests](changed-tests.md) | whether each test that was changed is as strict as before, and what was restored |
 | [kept seeds](kept-seeds.md) | why a bug is kept as a scenario and not as a seed; the test that catches each |
 | [unusual inputs](unusual-inputs.md) | fleets and jobs far from the reference day, and what they showed |
 | [input formats](input-formats.md) | one way to check input, what fuzzing found, and what ties a data folder to a fleet |

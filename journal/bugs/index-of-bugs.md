@@ -6,7 +6,12 @@
 
 | | |
 |---|---|
+| [a backup dropped the captures of a job that had just expired](a-backup-dropped-an-expired-jobs-captures.md) | |
+| [a holder that heard nothing waited 75 minutes](a-holder-waited-75-minutes.md) | |
+| [a leader whose clock jumped ahead deleted outages and denials](a-jump-ahead-deleted-outages.md) | |
+| [a restored cluster expired every new product](a-restored-clusters-clock-was-behind-its-expiry.md) | |
 | [a salvage kept to the store of the first fleet file](a-salvage-kept-to-the-first-store.md) | |
+| [a product whose last copy could not be read was not reported as missing](an-unreadable-last-copy-was-not-missing.md) | |
 | [a lower `product_copies` deleted a stand-in's copy](fewer-copies-deleted-a-stand-ins.md) | |
 | [a site was ready before it knew of a new product](ready-before-the-third-copy.md) | |
 | [`--reuse` ignored the folders that an increment rests on](reuse-ignored-an-increments-earlier-folders.md) | |
@@ -100,83 +105,42 @@
 
 | | |
 |---|---|
-| [a backup dropped the captures of a job that had just expired](a-backup-dropped-an-expired-jobs-captures.md) | |
 | [a backup's audit trail told of changes that the backup lacked](a-backups-trail-was-ahead-of-it.md) | |
+| [a cancellation was carried out after its try was over](a-cancellation-outlived-its-try.md) | |
 | [an order that had been cancelled went on after a restore](a-cancelled-order-went-on-after-a-restore.md) | |
 | [a change of the fleet file between starts was not in the audit trail](a-changed-fleet-file-was-not-in-the-trail.md) | |
-| [a job was refused for a crowd that came before it](a-crowd-counted-against-every-job.md) | |
+| [the order desk acted on a clock that had just stepped ahead](a-desk-acted-on-a-clock-that-had-just-stepped.md) | |
 | [a dry run passed over its schedule](a-dry-run-passed-over-its-schedule.md) | |
-| [a filter on Raft's port alone went unseen](a-filter-on-rafts-port-went-unseen.md) | |
 | [a follower of the schedules missed passes](a-follower-missed-passes.md) | |
-| [a full disk spoilt a download for good](a-full-disk-spoilt-a-download-for-good.md) | |
 | [a guessed wait was stated as a fact](a-guessed-wait-was-stated-as-a-fact.md) | |
-| [a holder that heard nothing waited 75 minutes](a-holder-waited-75-minutes.md) | |
-| [a leader whose clock jumped ahead deleted outages and denials](a-jump-ahead-deleted-outages.md) | |
-| [a crosslink could be cancelled while only an unsaved change had freed it](a-link-was-cancelled-under-an-unsaved-change.md) | |
 | [an earlier look was judged by the present job's terms](a-look-was-judged-by-the-present-job.md) | |
 | [a misspelt recipe found no products](a-misspelt-recipe-found-no-products.md) | |
-| [a monthly order skipped the short months](a-monthly-order-skipped-short-months.md) | |
 | [a large move waited for a pass that was denied](a-move-waited-for-a-denied-pass.md) | |
 | [a narrow change between two captures of one job was a hole](a-narrow-change-between-two-captures-was-a-hole.md) | |
 | [a new leader took a restart on a new host for a first start](a-new-leader-forgot-who-had-run.md) | |
 | [a forecast that was all in the past replaced a good one](a-past-forecast-was-taken.md) | |
 | [a job that was sent again started late](a-resent-job-started-late.md) | |
-| [a revoked member's webhook heard of the team's jobs](a-revoked-members-webhook-heard-of-the-team.md) | |
-| [a second copy can take a job's booked room](a-second-copy-or-booked-room.md) | |
-| [repairs kept a cloudy look on a full station until its job failed](a-settled-look-stayed-on-a-full-station.md) | |
 | [a confirmation whose body was held up made its change late](a-stalled-confirmation-made-a-late-change.md) | |
-| [a station forgot its booked passes when it restarted](a-station-forgot-its-booked-passes.md) | |
 | [a stop forgot the names of retired nodes](a-stop-forgot-retired-names.md) | |
-| [a stop put all satellites out of reach](a-stop-stranded-the-satellites.md) | |
 | [a stop went unnoticed, and old hardware overrode its file](a-stop-went-unnoticed.md) | |
 | [a job was admitted on a pass that its station had dropped](a-withdrawn-denial-left-a-dead-pass.md) | |
 | [a site that woke from a pause blamed every site](a-woken-site-blamed-every-site.md) | |
-| [a write into a folder that had gone crashed its node](a-write-met-a-missing-folder.md) | |
-| [with many tokens, each change cost megabytes, and a burst deposed the leader](all-tokens-were-one-value.md) | |
-| [an accent in a comment hid the object store's keys](an-accent-hid-the-stores-keys.md) | |
 | [a station that had lost its disk took denied passes](an-empty-station-took-denied-passes.md) | |
-| [a run that never ended held up its study for ever](an-endless-run-held-up-its-study.md) | |
-| [an erased satellite that is far from its first orbit is out of reach](an-erased-satellite-is-out-of-reach.md) | |
 | [an open contact ran on after new orbits had ended it](an-open-contact-outlasted-its-orbit.md) | |
 | [an order was taken for a window that was too far off](an-order-was-taken-for-a-window-too-far-off.md) | |
-| [an output that was several times its declared size fitted no contact](an-output-outgrew-its-pieces.md) | |
 | [an overrun needed no proof](an-overrun-needed-no-proof.md) | |
-| [a product whose last copy could not be read was not reported as missing](an-unreadable-last-copy-was-not-missing.md) | |
 | [any node could excuse a lost product](any-node-could-excuse-a-lost-product.md) | |
-| [whoever read a backup could make links to later products](backup-could-sign-links.md) | |
-| [a control bundle could be replayed after a restart](control-bundle-replayed-after-restart.md) | |
-| [an order was refused if its next daylight was over two days off](daylight-was-sought-for-two-days.md) | |
-| [one analyst's edits made every etcd take gigabytes](edits-of-an-area-filled-etcd.md) | |
-| [a plug-in with short-lived threads was charged twice for its time](ended-thread-counted-as-sleep.md) | |
 | [the check accepted the loss of what was never booked](excuses-for-what-was-never-booked.md) | |
 | [`explain` said that a delivered order was never admitted](explain-denied-an-order.md) | |
-| [a forecast with a vanishing step crashed planners](forecast-with-vanishing-cells.md) | |
-| [a flood of TLS handshakes deposed the leader](handshakes-deposed-the-leader.md) | |
-| [joining a team stranded a standing order](joining-a-team-stranded-an-order.md) | |
-| [a large order got 503 at each site in turn](large-order-was-cut-at-each-site.md) | |
 | [the route of a piece that was only late was blamed](late-pieces-blamed-their-routes.md) | |
-| [a job ran into a second cut that could be foreseen](later-slots-were-known-to-be-short.md) | |
-| [link time was taken and not used](link-time-was-taken-and-not-used.md) | |
 | [lost messages were no fault](lost-messages-were-no-fault.md) | |
 | [one fault excused every setback, and a list of nodes excused a job](one-fault-excused-every-setback.md) | |
-| [one huge job ended the submission of all later ones](one-huge-job-ended-a-submission.md) | |
-| [an open console went on sending its token to whoever took the port](open-console-sent-its-token-to-strangers.md) | |
 | [an overrun was logged with nothing measured](overruns-with-nothing-measured.md) | |
-| [plug-ins that each kept to their limits could fail a job](plug-ins-within-their-limits-failed-a-job.md) | |
-| [products were forwarded again to sites that had them](products-were-forwarded-to-their-holders.md) | |
-| [repairs sent pieces to the same full station again and again](repairs-went-back-to-a-full-station.md) | |
-| [a first token that had been replaced could still sign warrants, seals and marks](replaced-token-still-signed.md) | |
 | [short delays added up, and no overrun was logged](short-delays-added-up-unlogged.md) | |
-| [a station with slow syncs refused every piece from orbit](slow-stations-refused-every-piece.md) | |
-| [makers of contact tables crashed when their drafts were deleted](table-makers-lost-their-drafts.md) | |
-| [background tasks could die unseen](tasks-died-unseen.md) | |
 | [the check waited too long for a second copy](the-check-waited-too-long-for-a-copy.md) | |
 | [the console showed old figures as live, and an unread list as empty](the-console-called-old-figures-live.md) | |
 | [the record left out abandoned work and downloads](the-record-left-out-energy-and-downloads.md) | |
 | [the swarm waived promise 5 in seeds with noise or lags](the-swarm-waived-promise-5.md) | |
-| [a client that ignored `Retry-After` delayed everybody](turning-away-took-the-processor.md) | |
-| [two seeds broke the bound on repairs](two-seeds-broke-the-bound-on-repairs.md) | |
-| [each change of a webhook made every desk read all orders again](webhook-change-reread-all-orders.md) | |
 | [a stated scale hid Sentinel-2's offset](a-scale-hid-the-offset.md) | |
 | [KML's data fields were read as shapes](kml-data-fields-were-shapes.md) | |
 | [a repeated fleet file undid fresh orbits](a-repeated-fleet-file-undid-fresh-orbits.md) | |
@@ -315,9 +279,27 @@
 
 | | |
 |---|---|
-| [a cancellation was carried out after its try was over](a-cancellation-outlived-its-try.md) | |
-| [a restored cluster expired every new product](a-restored-clusters-clock-was-behind-its-expiry.md) | |
+| [a filter on Raft's port alone went unseen](a-filter-on-rafts-port-went-unseen.md) | |
+| [a revoked member's webhook heard of the team's jobs](a-revoked-members-webhook-heard-of-the-team.md) | |
+| [a host whose clock stood for 3 s lost its shard or the lead](a-standing-clock-looked-like-silence.md) | |
 | [a starved sequencer lost its term with no fault](a-starved-sequencer-lost-its-term.md) | |
+| [a stop put all satellites out of reach](a-stop-stranded-the-satellites.md) | |
+| [a write into a folder that had gone crashed its node](a-write-met-a-missing-folder.md) | |
+| [with many tokens, each change cost megabytes, and a burst deposed the leader](all-tokens-were-one-value.md) | |
+| [a run that never ended held up its study for ever](an-endless-run-held-up-its-study.md) | |
+| [an erased satellite that is far from its first orbit is out of reach](an-erased-satellite-is-out-of-reach.md) | |
+| [whoever read a backup could make links to later products](backup-could-sign-links.md) | |
+| [a control bundle could be replayed after a restart](control-bundle-replayed-after-restart.md) | |
+| [one analyst's edits made every etcd take gigabytes](edits-of-an-area-filled-etcd.md) | |
+| [a forecast with a vanishing step crashed planners](forecast-with-vanishing-cells.md) | |
+| [a flood of TLS handshakes deposed the leader](handshakes-deposed-the-leader.md) | |
+| [an open console went on sending its token to whoever took the port](open-console-sent-its-token-to-strangers.md) | |
+| [a first token that had been replaced could still sign warrants, seals and marks](replaced-token-still-signed.md) | |
+| [a station with slow syncs refused every piece from orbit](slow-stations-refused-every-piece.md) | |
+| [makers of contact tables crashed when their drafts were deleted](table-makers-lost-their-drafts.md) | |
+| [background tasks could die unseen](tasks-died-unseen.md) | |
+| [a client that ignored `Retry-After` delayed everybody](turning-away-took-the-processor.md) | |
+| [each change of a webhook made every desk read all orders again](webhook-change-reread-all-orders.md) | |
 | [another fleet's contact plan crashed a test](a-wrong-fleets-plan-crashed-a-test.md) | |
 | [doubted pieces took the passes that a lost copy needed](doubted-pieces-starved-a-lost-copy.md) | |
 | [a damaged copy kept a site unready although the store had the product](a-damaged-copy-beside-the-store.md) | |
@@ -422,8 +404,26 @@
 
 | | |
 |---|---|
-| [the order desk acted on a clock that had just stepped ahead](a-desk-acted-on-a-clock-that-had-just-stepped.md) | |
-| [a host whose clock stood for 3 s lost its shard or the lead](a-standing-clock-looked-like-silence.md) | |
+| [a job was refused for a crowd that came before it](a-crowd-counted-against-every-job.md) | |
+| [a full disk spoilt a download for good](a-full-disk-spoilt-a-download-for-good.md) | |
+| [a crosslink could be cancelled while only an unsaved change had freed it](a-link-was-cancelled-under-an-unsaved-change.md) | |
+| [a monthly order skipped the short months](a-monthly-order-skipped-short-months.md) | |
+| [a second copy can take a job's booked room](a-second-copy-or-booked-room.md) | |
+| [repairs kept a cloudy look on a full station until its job failed](a-settled-look-stayed-on-a-full-station.md) | |
+| [a station forgot its booked passes when it restarted](a-station-forgot-its-booked-passes.md) | |
+| [an accent in a comment hid the object store's keys](an-accent-hid-the-stores-keys.md) | |
+| [an output that was several times its declared size fitted no contact](an-output-outgrew-its-pieces.md) | |
+| [an order was refused if its next daylight was over two days off](daylight-was-sought-for-two-days.md) | |
+| [a plug-in with short-lived threads was charged twice for its time](ended-thread-counted-as-sleep.md) | |
+| [joining a team stranded a standing order](joining-a-team-stranded-an-order.md) | |
+| [a large order got 503 at each site in turn](large-order-was-cut-at-each-site.md) | |
+| [a job ran into a second cut that could be foreseen](later-slots-were-known-to-be-short.md) | |
+| [link time was taken and not used](link-time-was-taken-and-not-used.md) | |
+| [one huge job ended the submission of all later ones](one-huge-job-ended-a-submission.md) | |
+| [plug-ins that each kept to their limits could fail a job](plug-ins-within-their-limits-failed-a-job.md) | |
+| [products were forwarded again to sites that had them](products-were-forwarded-to-their-holders.md) | |
+| [repairs sent pieces to the same full station again and again](repairs-went-back-to-a-full-station.md) | |
+| [two seeds broke the bound on repairs](two-seeds-broke-the-bound-on-repairs.md) | |
 | [a doubt about one keeper kept every surplus piece](a-doubted-keeper-of-another-piece.md) | |
 | [a finer resolution failed every period](a-finer-resolution-failed-every-period.md) | |
 | [a first period was over before it was ordered](a-first-period-was-over-before-it-was-ordered.md) | |

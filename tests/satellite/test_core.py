@@ -518,3 +518,21 @@ def test_a_doubted_keeper_holds_up_only_the_pieces_that_it_is_counted_on_for(pie
     both, kept = Holding(holding.output, (0, 1)), {C: (Holding(holding.output, (piece,)),)}
     told = b.is_told(Release((both,), revision=1, keepers={A: 6, C: 6}, kept=kept))
     assert ("released ortho" in told) == (piece == 1)
+
+
+@pytest.mark.parametrize(("slot_s", "starts_s"), [(131, (120, 131, 141)), (140, (120, 140, 130))])
+def test_a_postponed_step_runs_early_only_if_that_delays_no_other_step_of_its_job(
+    slot_s: float, starts_s: tuple[float, ...]
+) -> None:
+    def mask(step: str, at_s: float) -> Task:
+        return replace(MASK, output=Output("port", step, 1), start_s=at_s, end_s=at_s + 10)
+
+    b, steps = Bench(), ("mask", "kept", "moved")
+    first = command(CAP, MASK, mask("kept", slot_s), mask("moved", 200))
+    second = command(CAP, MASK, mask("kept", slot_s), mask("moved", 400), revision=2)
+    b.is_told(replace(first, readers={"cap": steps}))
+    b.until(121)
+    b.is_told(replace(second, readers={"cap": steps}))
+    b.until(500)
+    began_s = {fields["step"]: fields["start"] for _, event, fields in b.events if event == "computed"}
+    assert began_s == dict(zip(steps, starts_s, strict=True))

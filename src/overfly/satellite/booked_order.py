@@ -109,17 +109,19 @@ class BookedOrder:
         """Return whether it would harm another task if `task` kept the unit until `end_s`.
 
         A late task may push the tasks of other jobs within their allowance, so long as each output is still in time
-        for its transfers. An early one may delay none that was booked before it.
+        for its transfers. An early one may delay none that was booked before it. One that a repair has postponed
+        spares the earlier tasks of its own job too, whose outputs would miss their transfers.
         """
         now_s = self._host.now()
         free_s, unharmed_s = end_s, now_s
         for other in self._in_order():
             if free_s <= max(unharmed_s, other.start_s) or (is_early and other is task):
                 break
+            is_overtaken = max(now_s, other.start_s) < task.start_s
             if is_early:
                 if now_s <= other.start_s + ON_TIME_S + self.allowance_s(other):
                     return free_s > other.start_s
-            elif other.is_rival_of(task) and self._keeps_its_place(other):
+            elif (is_overtaken or other.is_rival_of(task)) and self._keeps_its_place(other):
                 slot_s = other.end_s - other.start_s
                 latest_s = min(other.start_s + self.allowance_s(other), self.needed_s(other) - slot_s)
                 if free_s > max(latest_s, other.start_s):

@@ -137,15 +137,11 @@ def test_a_stop_whose_file_still_lists_a_retired_node_does_not_bring_it_back(tmp
     assert flight.degrees(0, 50_000) == [0.01]
 
 
-@pytest.mark.parametrize("is_upgrade", [False, True])
-def test_a_stop_strands_no_satellite_that_is_far_from_the_orbit_in_its_file(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_upgrade: bool
-) -> None:
+def after_a_stop_that_drops_a_station(folder: Path, ahead_s: float, *, is_upgrade: bool = False) -> Stage:
     """The records and the satellites' disks are made what they would be after a stop that has dropped a station."""
-    monkeypatch.setitem(ALL_SHAPES, "no-crosslinks", SHAPES["sparse"]._replace(terminals=0))
     names = [str(number) for number in range(8)]
     stage = Stage(
-        tmp_path, chain(), shape="no-crosslinks", shifts=[Shift(300, 400, dict.fromkeys(names, 3550))]
+        folder, chain(), shape="no-crosslinks", shifts=[Shift(300, 400, dict.fromkeys(names, ahead_s))]
     )
     stage.run(600)
     new, (moved,) = stage.world.fleet.first, stage.world.contacts.almanac.versions
@@ -159,6 +155,16 @@ def test_a_stop_strands_no_satellite_that_is_far_from_the_orbit_in_its_file(
             machine.disk.delete("first-version", "first-version")
             machine.disk.sync()
     stage.strike("reboot", *new.names, for_s=60)
+    return stage
+
+
+@pytest.mark.parametrize("is_upgrade", [False, True])
+def test_a_stop_strands_no_satellite_that_is_far_from_the_orbit_in_its_file(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_upgrade: bool
+) -> None:
+    monkeypatch.setitem(ALL_SHAPES, "no-crosslinks", SHAPES["sparse"]._replace(terminals=0))
+    stage = after_a_stop_that_drops_a_station(tmp_path, 3550, is_upgrade=is_upgrade)
+    names, (moved,) = [str(number) for number in range(8)], stage.world.contacts.almanac.versions
     stage.run(6 * 3600)
     latest = stage.ground_control.state.contacts.almanac
     assert latest.versions[0].orbits == moved.orbits

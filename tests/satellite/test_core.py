@@ -236,7 +236,6 @@ def test_a_capture_whose_command_comes_too_late_is_missed() -> None:
     b.until(116)  # Too little of the access window is left for a capture.
     assert b.is_told(command(CAP)) == [
         "ordered port",
-        "failure missed_access_window",
         "reported port at revision 1: off plan, dropped cap",
     ]
 

@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from overfly.audit.record import read_record
 from overfly.ground.network.first_try import ThisTry
 from overfly.model.principal import Principal
 from overfly.model.variation import Variation
@@ -12,6 +13,7 @@ from overfly.simulation.machine import Machine
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_outages import answer
 from tests.simulation.test_setbacks import naming, submit
+from tests.swarm.seeds import play
 
 
 def test_a_delivery_that_is_held_up_names_no_healthy_site_that_had_no_part_in_it(tmp_path: Path) -> None:
@@ -101,3 +103,25 @@ def test_a_slow_write_of_a_plan_is_put_down_only_to_a_site_that_has_just_been_lo
     monkeypatch.setattr("overfly.simulation.records.ONE_WAY_S", 10)
     assert submit(stage, chain(), waited_s=0).code == 201
     assert [(e["kind"], lost in e["about"]) for e in naming(stage)] == [(kind, kind != "overrun")]
+
+
+def test_a_broken_plan_names_some_node_that_has_had_a_fault(tmp_path: Path) -> None:
+    play(102000009, tmp_path)
+    record = read_record(tmp_path / "record")
+    broken = [failure for failure in record.failures if failure.kind == "plan_broken"]
+    assert broken
+    for failure in broken:
+        struck = {node for f in record.faults if f.t <= failure.t for node in (f.node, *f.nodes)}
+        assert not struck.isdisjoint(failure.about)
+
+
+def test_a_window_that_a_late_command_misses_is_not_put_down_to_the_satellite(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until("booked")
+    capture = stage.plan("a").tasks[0]
+    stations = [station.name for station in stage.world.fleet.stations]
+    stage.strike("blackout", *stations, for_s=capture.target.until_s - stage.now_s)
+    stage.until("ordered", node=capture.node, revision=1)
+    stage.keeps_every_promise()
+    assert naming(stage)
+    assert not [event for event in naming(stage) if set(event["about"]).isdisjoint(stations)]

@@ -59,8 +59,11 @@ class Owner(Protocol):
     ) -> None:
         """Store `data` as a finished task's output, of the real size `size_mb`, and log `event` with `fields`."""
 
+    def forgo(self, task: Task) -> None:
+        """Record and report that this attempt of the task will never run."""
+
     def drop(self, task: Task, kind: str) -> None:
-        """Record that this attempt of the task will never run, and log a `failure` event of the given `kind`."""
+        """Forgo the task, and log a `failure` event of the given `kind` about this node."""
 
     def failed(self, task: Task, error: OverflyError | str) -> None:
         """Record that the task has failed, as when its plug-in fails or a scene cannot be read."""
@@ -225,8 +228,12 @@ class Camera:
     def is_held_up(self, task: Task) -> bool:
         return self._owner.is_held_up(task.output.job, task.start_s)
 
-    def overdue(self, task: Task) -> None:
-        self._owner.drop(task, "missed_access_window")
+    def overdue(self, task: Task, *, was_told_late: bool = False) -> None:
+        """Drop the capture. A late command is for ground control to log, since only that knows who was to bring it."""
+        if was_told_late:
+            self._owner.forgo(task)
+        else:
+            self._owner.drop(task, "missed_access_window")
 
     def abandon(self, execution: Execution) -> None:
         """Note where the camera points. A capture that is being written to disk sees by itself that it must stop."""
@@ -383,7 +390,7 @@ class Processor:
     def is_held_up(self, task: Task) -> bool:
         return self._owner.is_held_up(task.output.job, task.start_s)
 
-    def overdue(self, task: Task) -> None:
+    def overdue(self, task: Task, *, was_told_late: bool = False) -> None:
         self._owner.report_setback(task.output.job)
 
     def abandon(self, execution: Execution) -> None:

@@ -48,8 +48,11 @@ class Work(Protocol):
     def is_held_up(self, task: Task) -> bool:
         """Return whether the task has missed its start for a cause, and not merely by the jitter of a host."""
 
-    def overdue(self, task: Task) -> None:
-        """Handle a task that has missed its reserved slot, or that runs outside it."""
+    def overdue(self, task: Task, *, was_told_late: bool = False) -> None:
+        """Handle a task that has missed its reserved slot, or that runs outside it.
+
+        `was_told_late` says that its command came only after the slot had begun.
+        """
 
     def abandon(self, execution: Execution) -> None:
         """Stop whatever `prepare` has started."""
@@ -85,7 +88,7 @@ class Unit:
             if task.output not in under_way and self.pending.get(task.output) != task:
                 if task.output in self.pending and command.is_repaired:
                     self._postponed.add(task.output)
-                self._schedule(task)
+                self._schedule(task, was_told_late=self._host.now() > task.start_s)
         self.advance()
 
     def cancel(self, job: str) -> None:
@@ -210,7 +213,7 @@ class Unit:
             execution.overdue.end()
         self._work.abandon(execution)
 
-    def _schedule(self, task: Task) -> None:
+    def _schedule(self, task: Task, *, was_told_late: bool = False) -> None:
         host, output = self._host, task.output
         frozen_s, is_in_time = host.frozen_s, host.now() <= task.start_s
 
@@ -224,7 +227,8 @@ class Unit:
             self.advance()
             if self.pending.get(output) is task:
                 self._fall_behind(task)
-                host.at(max(host.now(), task.start_s + ON_TIME_S + 1), partial(self._when_late, task))
+                when_late = partial(self._when_late, task, was_told_late=was_told_late)
+                host.at(max(host.now(), task.start_s + ON_TIME_S + 1), when_late)
 
         self._order.behind.pop(output, None)
         self._order.queued.discard(output)
@@ -234,13 +238,13 @@ class Unit:
         if host.now() < self._order.earliest_s(task) < task.start_s:
             host.at(self._order.earliest_s(task), self.advance)
 
-    def _when_late(self, task: Task) -> None:
+    def _when_late(self, task: Task, *, was_told_late: bool = False) -> None:
         output = task.output
         self.advance()
         if self.pending.get(output) is not task:
             return
         if not self._order.is_behind(output):
-            self._work.overdue(task)
+            self._work.overdue(task, was_told_late=was_told_late)
         elif not self._report_if_missing(task, self._order.expected_ends_s()[output]):
             if output not in self._order.queued:
                 self._work.behind(

@@ -299,6 +299,10 @@ class Worker(Agent):
     def drop(self, task: Task, kind: str, detail: str = "") -> None:
         job, step = task.output.job, task.output.step
         self.host.log("failure", kind=kind, about=[self.host.name], jobs=[job], step=step, detail=detail)
+        self.forgo(task)
+
+    def forgo(self, task: Task) -> None:
+        job = task.output.job
         self._assignments[job].dropped.add(task.output)
         for unit in self._units():
             unit.pending.pop(task.output, None)

@@ -290,3 +290,11 @@ def test_no_question_changes_who_is_blamed() -> None:
         estimate.fewest_holders(CAPTURE) == 1 and not estimate.missing_steps() and estimate.progress().copies
     )
     assert estimate.blamed() == before == set()
+
+
+def test_a_failed_contact_says_nothing_against_one_that_the_piece_had_only_been_late_for() -> None:
+    ground = Estimator()
+    ground.at(400)
+    second = Detour(CAPTURE, 0, MERGER, 0, 400, None, (STATION, MERGER, RELAY), 0, is_late=False)
+    ground.hears(RELAY, detours=(second,))
+    assert (ground.telemetry.failed, ground.telemetry.missed) == ({MERGER, RELAY}, {STATION, MERGER, RELAY})

@@ -115,7 +115,8 @@ class JobTelemetry:
                 # A satellite that has restarted knows nothing of the contacts that it missed meanwhile.
                 detour = replace(detour, is_late=False)
             self.missed.update(detour.about)
-            self.failed.update(() if detour.is_late else detour.about)
+            # Only the last hop is known to have failed. The piece may have been merely late for those before.
+            self.failed.update(() if detour.is_late else detour.about[-2:])
             if self.is_new(detour):
                 self.detours[detour.key] = detour
         return True

@@ -4,12 +4,16 @@ from pathlib import Path
 
 import pytest
 
+from overfly.audit.check import check
 from overfly.audit.record import read_record
+from overfly.audit.verdict import Rule
 from overfly.ground.network.first_try import ThisTry
+from overfly.model.bundles import ControlBundle
 from overfly.model.principal import Principal
 from overfly.model.variation import Variation
 from overfly.runs.calls import Call
 from overfly.simulation.machine import Machine
+from overfly.simulation.radios import Radios
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_outages import answer
 from tests.simulation.test_setbacks import naming, submit
@@ -125,3 +129,23 @@ def test_a_window_that_a_late_command_misses_is_not_put_down_to_the_satellite(tm
     stage.keeps_every_promise()
     assert naming(stage)
     assert not [event for event in naming(stage) if set(event["about"]).isdisjoint(stations)]
+
+
+def test_a_job_whose_commands_are_lost_blames_no_healthy_node(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    transmit = Radios.transmit
+
+    def lose_control_bundles(radios: Radios, sender: str, peer: str, bundle: object) -> None:
+        if stage.now_s > 4000 or not isinstance(bundle, ControlBundle):
+            transmit(radios, sender, peer, bundle)
+        else:
+            stage.disturb("noise", (sender, peer))
+
+    monkeypatch.setattr(Radios, "transmit", lose_control_bundles)
+    stage = Stage(tmp_path, chain(deadline_s=3000))
+    assert stage.judge().figures["late"] == 1
+    broken = [
+        str(it) for it in check(tmp_path / "record").violations if it.rule in (Rule.LATE, Rule.SET_BACK)
+    ]
+    assert not broken

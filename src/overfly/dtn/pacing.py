@@ -8,7 +8,8 @@ has had its airtime.
 - A data bundle that has no slot, or has missed it, gets only idle time. If it would delay one that has a slot, it is
   preempted and starts again later.
 - A *pressing* spare, which replaces a lost copy, is the first of those. If the idle time is too short for it, the
-  contact's last pieces give up their slots, and a `link_taken` names their jobs with the fault that took the copy.
+  jobs that are due last give up their last slots, and a `link_taken` names them with the fault that took the copy.
+  No slot is given up for a spare that could not cross even so, and spares go last once the peer refuses one.
 - A *starved* spare comes next. It can name no fault, so it takes only the slots of jobs that one has set back already.
 - One that is only a little late keeps its slot, unless it would make another job's piece miss a contact of its route.
   That absorbs jitter. A piece that something has *held up* may not even make another job's late, since that one could
@@ -47,6 +48,8 @@ _AHEAD = 2**62
 
 def _turn(data_bundle: DataBundle) -> int:
     route = data_bundle.source_route
+    if route.spare and data_bundle.is_refused and data_bundle.is_refused():
+        return data_bundle.sequence + _AHEAD
     return data_bundle.sequence - _AHEAD * (route.takes_time + route.is_pressing)
 
 
@@ -253,6 +256,8 @@ class Pacer:
             ends_s = max(start_s, offered_s) + self._airtime_s(data_bundle)
             if ends_s > self._closes_s:
                 self._give_up(data_bundle, offered_s, ends_s)
+            elif (turn := _turn(data_bundle)) > queued[1]:
+                heapq.heappush(self._waiting, (math.inf, turn, *queued[2:]))
             elif self._yields_to_spares(queued, start_s):
                 heapq.heappush(self._waiting, (math.inf, *queued[1:]))
             elif (ranked := self._giving_way(queued, ends_s)) is not queued:
@@ -262,25 +267,30 @@ class Pacer:
                 return
 
     def _yields_to_spares(self, queued: _Queued, start_s: float) -> bool:
-        """Withdraw a piece's slot, and return True, if the spares that may take it would not fit after it."""
+        """Withdraw a piece's slot, and return True, if that lets a spare cross which may take it."""
         slot_s, *_, booked = queued
         if slot_s == math.inf or not self._has_had_taker:
             return False
         left_s = self._closes_s - self._close_guard_s - start_s
-        may_cross = (q[-1] for q in self._queued() if q is self._on_air or self._airtime_s(q[-1]) <= left_s)
-        spares = [
-            b for b in may_cross if b.source_route.takes_time_of(booked.source_route) and not b.is_deleted
-        ]
-        if not spares:
+        ranked = sorted(self._queued(), key=lambda q: (q is not self._on_air, q[1]))
+        takers = [q for q in ranked if q[-1].takes_time_of(booked)]
+        if not takers or any(q[-1].piece == booked.piece for q in takers):
+            return False  # A piece that has a spare makes the second copy itself.
+        needed_s, spares = self._airtime_s(booked), []
+        for later in (q[-1] for q in self._waiting if q[0] < math.inf and not q[-1].is_deleted):
+            if not any(q[-1].takes_time_of(later) for q in takers):
+                left_s -= self._airtime_s(later)
+            elif later.piece.expires_s < booked.piece.expires_s:  # Its job is due sooner.
+                needed_s += self._airtime_s(later)
+        for taker in takers:
+            if (airtime_s := self._airtime_s(taker[-1])) <= left_s or taker is self._on_air:
+                spares.append(taker[-1])
+                left_s -= airtime_s
+        if not spares or needed_s <= left_s:
             return False
-        later = (q[-1] for q in self._waiting if q[0] < math.inf and not q[-1].is_deleted)
-        firm = (b for b in later if not any(s.source_route.takes_time_of(b.source_route) for s in spares))
-        if sum(map(self._airtime_s, (booked, *spares, *firm))) <= left_s:
-            return False
-        if any(spare.piece == booked.piece for spare in spares):
-            return False  # It makes the second copy itself.
         self._withdraw({booked.sequence})
-        self._watch.gave_way(booked, (spare for spare in spares if spare.source_route.is_pressing))
+        if pressing := next((spare for spare in spares if spare.source_route.is_pressing), None):
+            self._watch.gave_way(booked, pressing)
         return True
 
     def _giving_way(self, queued: _Queued, ends_s: float) -> _Queued:

@@ -18,8 +18,8 @@ Blaming only on evidence would be simpler. But in a sparse fleet the evidence ca
 
 **No bug.** A restart of the whole fleet logs `plan_broken` for each job whose satellites had their commands, and have lost them. A job whose commands were still held back gets none.
 
-**Still open.** In half a day of Kestrel with churn, five events of three jobs still named only healthy nodes. All followed a true setback. In the two jobs that were looked at,
-a plan broke soon after a repair or a move, at nodes that were well. That was not traced to its cause.
+**Traced later.** In half a day of Kestrel with churn, five events of three jobs still named only healthy nodes, soon after a repair or a move.
+Such breaks came from [postponed steps](a-postponed-step-took-its-own-jobs-slot.md).
 
 **Tests.** `test_the_route_of_a_piece_that_is_only_late_is_not_blamed`, `test_a_plan_that_breaks_at_no_known_node_still_names_some`, `tests/ground/jobs/test_suspects.py`.
 

@@ -49,13 +49,14 @@ And its jobs had `change` steps, for which the two releases give other bytes on 
 
 ## Expected failures that did not go as the same test
 
-Every other one that has gone since `0096d7f5` has its old body, or a stricter one, apart from the third copy's above.
+Every other one that has gone since `0096d7f5` has its old body, or a stricter one, apart from the third copy's above. Those of `test_change.py` use a helper that now also hands on the earlier product's captures.
 
 | test | why it could not stay | its replacement |
 |---|---|---|
 | slow syncs, with its sibling for pieces from stations | It wanted a piece stored half a wall second after its last byte, and the contract allows a quarter. | The piece is stored when it comes again. Three cases fail if it is not awaited. Syncs of three seconds remain an expected failure. |
 | a call that holds the interpreter's lock | It started the thread that is gone. | It fails if the stand-in is a thread again. |
 | an open pass that new orbits end | Simulated radios cannot show it. | It is on real radios, and fails if an open contact keeps its end. |
+| lost commands (K61) | It wanted the check to pass a late job in a record without any fault. | It now declares each lost message, and fails if it does not. So a loss that nobody declares still fails the check. |
 
 ## Changed with the rule that they test
 

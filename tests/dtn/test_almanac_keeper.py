@@ -60,3 +60,16 @@ def test_a_satellite_carries_over_the_orbits_whose_elements_a_stop_leaves_alone(
     for _ in range(2):
         (carried,) = start(disk := disk.after_crash(), fleet=file)
         assert list(carried.elements()) == [replace(same, raan_deg=0.01)]
+
+
+def test_a_satellite_that_goes_back_to_its_earlier_file_has_its_versions_again() -> None:
+    disk = full_disk()
+    for dropped in (1, 1, 2):
+        start(disk, fleet=replace(FLEET, satellites=FLEET.satellites[:-dropped]))
+        disk = disk.after_crash()
+    assert start(disk) == start(disk.after_crash()) == (SECOND, THIRD, FOURTH)
+
+
+def test_versions_stay_ended_once_ground_control_has_spoken_for_another_file() -> None:
+    start(disk := full_disk(), NewVersions((), 1, 0), fleet=replace(FLEET, satellites=FLEET.satellites[:-1]))
+    assert start(disk.after_crash()) == ()

@@ -4,7 +4,10 @@ from pathlib import Path
 
 import pytest
 
+from overfly.simulation.disk import MemoryDisk
+from tests.new_orbits import Shift
 from tests.simulation.stage import Stage, chain
+from tests.simulation.test_foreign_disks import restart
 from tests.simulation.test_outages import answer, service
 from tests.simulation.test_schedules import denial, last_pass
 
@@ -39,3 +42,19 @@ def test_a_pass_that_is_denied_once_it_has_carried_data_stays_in_the_record_afte
     stage.strike("reboot", station, for_s=5)
     stage.keeps_every_promise()
     assert stage.all("link_cancelled", node=station, start_s=start_s)
+
+
+def test_an_erased_station_takes_no_denied_pass_that_new_orbits_have_added(tmp_path: Path) -> None:
+    moved = Shift(300, 400, dict.fromkeys(map(str, range(15)), 1000))
+    stage = Stage(tmp_path, chain(not_before_s=30_000), shifts=[moved])
+    stage.run(600)
+    station = stage.world.fleet.stations[-1].name
+    assert answer(stage, service(stage).deny(denial(stage, None, station, 2000, 20_000))).code == 201
+    denied = next(one for one in stage.world.contacts.of(station, 9000, 20_000) if one.start_s > 9000)
+    stage.run(denied.start_s - 200 - stage.now_s)
+    restart(stage, {station: MemoryDisk()})
+    stage.run(denied.start_s - stage.now_s)
+    while stage.now_s < denied.end_s:
+        assert not stage.world.machines[station].core.links.up
+        stage.run(20)
+    assert stage.all("link_cancelled", node=station, peer=denied.peer, start_s=denied.start_s)

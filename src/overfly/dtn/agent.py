@@ -99,6 +99,8 @@ class Agent(CustodyOwner):
     def link_up(self, contact: Contact) -> None:
         self.linked_s = self.host.now()
         self.links.opened(contact)
+        if contact.peer in self.fleet.sites:
+            self.almanac_keeper.forget_earlier_file()
         self.forwarder.review()
         self.custody.review()
 

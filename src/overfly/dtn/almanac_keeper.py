@@ -2,6 +2,7 @@
 
 Whatever cannot be read back is left out. Ground control sees the almanac's digest, and sends what is missing.
 The versions for an earlier fleet file end, but a satellite carries their orbits over, as ground control does.
+It also sets them aside until it finds ground control on the new file, since the sites may refuse that file.
 """
 
 import math
@@ -19,6 +20,7 @@ from overfly.model.messages import NewVersions
 from overfly.model.ports import Host
 
 _VERSIONS = "versions"
+_SET_ASIDE = "versions-set-aside"
 _FIRST = "first-version"
 """Has the basis and the orbits' digests of the fleet file for which the versions were kept."""
 _SHARED_START_S = 600
@@ -30,19 +32,25 @@ class AlmanacKeeper:
         self._host, self._fleet, self._almanac = host, fleet, almanac
         self._kept, self._is_first_kept = Almanac(), False
         self._heard_s: dict[int, float] = {}
+        self._set_aside: list[str] = []
 
     def heard_s(self, number: int) -> float:
         """Return since when this node has had a version or a later one, or infinity if it has not."""
         return min((heard_s for kept, heard_s in self._heard_s.items() if kept >= number), default=math.inf)
 
     def load(self) -> None:
+        self._take_back()
         disk, carried = self._host.disk, self._carried_over()
+        sets_aside = not (self._set_aside or self._fleet.is_station(self._host.name))
         for key, label in list(disk.labels(_VERSIONS)):
             heard_s, checksum = codec.decode(label, tuple[float, int])
             with suppress(Unreadable):
                 data = disk.get(_VERSIONS, key) or b""
                 if self._checksum(data) == checksum:
                     self._kept.hear([codec.decode(data, FleetVersion)])
+                elif sets_aside:
+                    disk.put(_SET_ASIDE, key, label, data)
+                    self._set_aside.append(key)
                 if self._kept.latest == int(key):
                     self._note(int(key), heard_s)
                     continue
@@ -50,6 +58,30 @@ class AlmanacKeeper:
         self._take(Almanac([carried]) if carried else self._kept)
         self.keep()
         self._keep_first()
+
+    def _take_back(self) -> None:
+        """Put the versions that were set aside in place again, if they are for this fleet file."""
+        disk, own = self._host.disk, []
+        for key, label in list(disk.labels(_SET_ASIDE)):
+            self._set_aside.append(key)
+            with suppress(Unreadable):
+                data = disk.get(_SET_ASIDE, key) or b""
+                if self._checksum(data) == codec.decode(label, tuple[float, int])[1]:
+                    own.append((key, label, data))
+        if own:
+            for key, _ in list(disk.labels(_VERSIONS)):
+                disk.delete(_VERSIONS, key)
+            for row in own:
+                disk.put(_VERSIONS, *row)
+            self.forget_earlier_file()
+
+    def forget_earlier_file(self) -> None:
+        """Once ground control runs on this file, a return to the earlier one is a stop like any other."""
+        if self._set_aside:
+            for key in self._set_aside:
+                self._host.disk.delete(_SET_ASIDE, key)
+            self._set_aside = []
+            self._host.disk.sync()
 
     def _carried_over(self) -> FleetVersion | None:
         """Return what is left of the versions on the disk, if they are for another fleet file."""
@@ -85,6 +117,7 @@ class AlmanacKeeper:
             self._almanac.set(almanac.versions)
 
     def hear(self, word: NewVersions) -> None:
+        self.forget_earlier_file()
         heard = Almanac(self._almanac.versions)
         heard.hear(word.versions)
         if self.heard_s(word.latest + 1) < word.since_s:

@@ -143,6 +143,7 @@ class StationCore(Agent):
                 self._passes.follow(message)
             case msg.Versions():
                 self.almanac_keeper.hear(message.word)
+                self._passes.follow_almanac()
             case msg.Uplink():
                 self.forwarder.forward(message.control_bundle)
             case msg.Forward(piece=piece) if len(message.data) <= PUSH_AGAIN_BYTES and self._is_stale(
@@ -372,6 +373,7 @@ class StationCore(Agent):
         self.host.at(now_s + BEAT_WALL_S * self.host.speed, self._tick)
         self.membership.tick()
         self.almanac_keeper.keep()  # A leader changes the almanac of its own site.
+        self._passes.follow_almanac()
         self._notice_thaw()
         self._notice_lag()
         self._ticked_s = now_s

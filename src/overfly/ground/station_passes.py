@@ -34,6 +34,8 @@ class StationPasses:
         self._denials: Sequence[Denial] = ()
         self._dropped: list[Contact] = []
         self._sync_s = -math.inf
+        self._read_digest: int | None = None
+        """That of the almanac by which the coming passes were last read."""
 
     def load(self) -> None:
         """Take up the schedule from before a restart. The radio is not on yet, so a pass under way can be left out."""
@@ -64,6 +66,11 @@ class StationPasses:
                 self._sync_s = host.now() + CALL_WALL_S * host.speed
                 host.at(self._sync_s, host.disk.sync)
 
+    def follow_almanac(self) -> None:
+        """A new version may have added or changed passes in the stretch of the plan that has been read."""
+        if self._read_digest != self._contacts.almanac.digest and self._has_denials_ahead():
+            self._await_passes()
+
     def _book(self, passes: Sequence[BookedPass]) -> None:
         known, self._booked = set(self._booked), passes
         for booked in (booked for booked in passes if booked not in known):
@@ -84,16 +91,23 @@ class StationPasses:
                 self._host.uncancel(contact)
 
     def _read_plan(self, denials: Sequence[Denial]) -> None:
-        host, pointing_s = self._host, self._contacts.fleet.pointing_s
-        if denials is self._denials and any(denial.until_s > host.now() for denial in denials):
-            for contact in self._contacts.of(
-                host.name, host.now(), host.now() + 2 * _READ_AHEAD_S + pointing_s
-            ):
-                host.at(max(host.now(), contact.start_s - pointing_s), partial(self._decide, contact))
-            host.at(host.now() + _READ_AHEAD_S, partial(self._read_plan, denials))
+        if denials is self._denials and self._has_denials_ahead():
+            self._await_passes()
+            self._host.at(self._host.now() + _READ_AHEAD_S, partial(self._read_plan, denials))
 
-    def _decide(self, contact: Contact) -> None:
-        if self._host.now() < contact.start_s:
+    def _has_denials_ahead(self) -> bool:
+        return any(denial.until_s > self._host.now() for denial in self._denials)
+
+    def _await_passes(self) -> None:
+        host, pointing_s = self._host, self._contacts.fleet.pointing_s
+        self._read_digest = digest = self._contacts.almanac.digest
+        for contact in self._contacts.of(host.name, host.now(), host.now() + 2 * _READ_AHEAD_S + pointing_s):
+            host.at(max(host.now(), contact.start_s - pointing_s), partial(self._decide, contact, digest))
+
+    def _decide(self, contact: Contact, digest: int) -> None:
+        if digest != self._contacts.almanac.digest:
+            self.follow_almanac()
+        elif self._host.now() < contact.start_s:
             self._cancel_if_denied(contact)
 
     def _cancel_if_denied(self, contact: Contact) -> None:

@@ -66,7 +66,7 @@ def test_a_satellite_that_goes_back_to_its_earlier_file_has_its_versions_again()
     disk = full_disk()
     for dropped in (1, 1, 2):
         start(disk, fleet=replace(FLEET, satellites=FLEET.satellites[:-dropped]))
-        disk = disk.after_crash()
+        disk.sync()
     assert start(disk) == start(disk.after_crash()) == (SECOND, THIRD, FOURTH)
 
 

@@ -207,10 +207,10 @@ class Invariants:
     ) -> int | None:
         before = {key: self._world.cluster.get(key) for key in (*put, *delete)}
         revision = self._commit(expect, put, delete)
-        # The plans of one commit replace the old ones all at once, so one may take a slot that another gives up.
-        self._ledger.apply(
-            [Reservations(key.removeprefix(LIVE)) for key in put if revision and key.startswith(LIVE)]
-        )
+        # A commit replaces and closes its plans all at once, so one may take a slot that another gives up.
+        emptied = (key for key in delete if VACATING + key.removeprefix(LIVE) not in put)
+        gone = (key for key in (*put, *emptied) if revision and key.startswith(LIVE))
+        self._ledger.apply([Reservations(key.removeprefix(LIVE)) for key in gone])
         for key, value in put.items() if revision else ():
             if key.startswith(JOB):
                 new = decode_record(value)

@@ -22,8 +22,8 @@ The rules are in `ground/sequencer/updates.py`. The lines of `--changes`, and ch
 
 All figures are for Kestrel, with each satellite given its own orbit twice a day, on a shared machine.
 
-`python -m benchmarks fresh_orbits` had played **9 of its 14 days** when this was written: 8,640 updates, in 235 versions of 1.1 MB.
-A day took 169 s of processor time at first, and 257 s on days 8 and 9. It had not reached the pruning of versions, or its closing check.
+`python -m benchmarks fresh_orbits` played all 14 days at `7825b0da`: 13,440 updates in 356 versions, of which 266 were kept, in 1.4 MB.
+A day took 169 s of processor time at first, and about 400 s from day 12 on. The run was stopped before its closing check had ended.
 
 The rules alone, without a simulation, took all 13,440 updates. The work for a new block grows over the ten days for which a plan is published, and then stays level.
 

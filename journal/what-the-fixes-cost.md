@@ -81,6 +81,16 @@ Its p95 was seven minutes longer than before, and how much of that is the host's
 - **Jobs in a jam.** A lost second copy takes booked link time, so more jobs fail where links are full.
 - **Time.** A delivery takes one more round trip between sites. `change` takes 3 to 20 times as long, which came to between 3 and 41 ms.
 
+After the fixes of causes, passes, floods and the check, the same three hours were cut from the reference day's own files, and played in turn on a virtual machine of 32 cores.
+Its host was not quiet: the last column is how long its processors waited for the host's. `overfly check` held in all six runs, and in each 3 jobs were refused and none was late or failed.
+
+| code | p95, min | speed reached | processor time, s | waited for the host, s |
+|---|---|---|---|---|
+| `b34e4619` | 69.8, 68.7, 68.2 | 119, 120, 112 | 2,621, 2,504, 2,854 | 3, 6, 85 |
+| `7dc0c1da` | 69.5, 69.5, 72.5 | 118, 111, 107 | 2,861, 2,910, 3,260 | 59, 24, 251 |
+
+Three runs fell short of the speed, so their latencies do not count by the contract. The new code took 11% more processor time in the median. That time also rose with the waits for the host, so how much of it is the fixes' is not known.
+
 ## The leader's loop
 
 `python -m benchmarks main_job` plays three busy hours of the reference day on real processes, and asks for speed 120. The simulator gives the same p95

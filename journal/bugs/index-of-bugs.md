@@ -105,6 +105,10 @@
 
 | | |
 |---|---|
+| [a failed contact counted against a piece's earlier hops](a-detour-blamed-its-earlier-hops.md) | |
+| [a late command was put down to its satellite](a-late-command-blamed-its-satellite.md) | |
+| [a simulated shard lagged, and logged no overrun](a-simulated-shard-lagged-unlogged.md) | |
+| [the swarm took one commit for two](the-swarm-took-one-commit-for-two.md) | |
 | [a backup's audit trail told of changes that the backup lacked](a-backups-trail-was-ahead-of-it.md) | |
 | [a cancellation was carried out after its try was over](a-cancellation-outlived-its-try.md) | |
 | [an order that had been cancelled went on after a restore](a-cancelled-order-went-on-after-a-restore.md) | |
@@ -404,6 +408,7 @@
 
 | | |
 |---|---|
+| [a postponed step took a slot of its own job](a-postponed-step-took-its-own-jobs-slot.md) | |
 | [a job was refused for a crowd that came before it](a-crowd-counted-against-every-job.md) | |
 | [a full disk spoilt a download for good](a-full-disk-spoilt-a-download-for-good.md) | |
 | [a crosslink could be cancelled while only an unsaved change had freed it](a-link-was-cancelled-under-an-unsaved-change.md) | |

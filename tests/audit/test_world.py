@@ -277,3 +277,24 @@ def test_a_miss_that_a_replaced_host_plays_again_leaves_the_first_one_ended(draf
         draft.log(at_s, CAMERA, "fault", phase=phase, at=5, kind="miss")
     # No contact is held against the first miss. A merged record has no faults.jsonl to hold the second against.
     draft.breaks(Rule.FAULTS, "(90000.0 to 90020.0 s) is not in faults.jsonl")
+
+
+@pytest.mark.parametrize("node", [CAMERA, SPARE, "beta"])
+def test_a_piece_that_is_kept_before_it_was_made(draft: Draft, node: str) -> None:
+    draft.fault(20, "reboot", node, 1)
+    draft.piece(22, node, "kept", "cap")
+    draft.piece(345, node, "released", "cap")
+    draft.breaks(Rule.CROSSING, "cannot have got there")
+
+
+def test_a_piece_that_a_station_keeps_before_any_pass_of_its_holders(draft: Draft) -> None:
+    draft.fault(170, "reboot", "beta", 1)
+    draft.piece(172, "beta", "kept", "cap")
+    draft.breaks(Rule.CROSSING, "cannot have got there")
+
+
+def test_a_node_that_was_killed_as_it_wrote_a_piece_may_keep_it(draft: Draft) -> None:
+    draft.drop("stored", node="beta")
+    draft.fault(2000, "reboot", "beta", 1)
+    draft.piece(2002, "beta", "kept", "mask")
+    assert not [v for v in draft.verdict().violations if "cannot have got there" in v.message]

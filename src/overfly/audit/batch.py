@@ -9,7 +9,7 @@ from overfly.audit.answers import check_answers
 from overfly.audit.cloud import check_cloud
 from overfly.audit.commands import Issued, first_commands
 from overfly.audit.context import Audit
-from overfly.audit.crossings import Arrival, LinkGroups, arrivals_in
+from overfly.audit.crossings import Arrival, LinkGroups, arrivals_in, check_kept
 from overfly.audit.custody import Custody
 from overfly.audit.dependencies import Span
 from overfly.audit.events import OutputEvent, PieceEvent, Relayed, Replanned
@@ -85,6 +85,7 @@ def check_batch(audit: Audit, groups: LinkGroups, repairs: Repairs, batch: Itera
             stores.add(log, traces)
             custody.add(log, job, traces)
             arrivals += arrivals_in(audit, traces)
+            check_kept(audit, log, traces)
             products.add(log, job, sizes_mb, traces)
     products.finish()
     check_cloud(audit, logs)

@@ -11,8 +11,9 @@ from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from overfly.audit.context import Audit
-from overfly.audit.events import Relayed, Stored
-from overfly.audit.holdings import Traces, piece_named
+from overfly.audit.events import Kept, Relayed, Stored
+from overfly.audit.holdings import Part, Traces, piece_named
+from overfly.audit.job_log import JobLog
 from overfly.audit.lines import Lines
 from overfly.audit.outages import NO_CONTACT, Outage
 from overfly.audit.record import Contact
@@ -43,6 +44,29 @@ def arrivals_in(audit: Audit, traces: Traces) -> Iterator[Arrival]:
                 since_s, until_s = min(since_s, held[0].from_s), min(until_s, held[-1].until_s)
             else:
                 yield Arrival(event, since_s, until_s)
+
+
+def check_kept(audit: Audit, log: JobLog, traces: Traces) -> None:
+    """Flag each `kept` of a piece that had no way to its node. A kill may have come before its `stored`."""
+    for event in log.all(Kept):
+        made = log.made.get(event.output)
+        if not made or (made.node == event.node and made.t <= event.t + audit.tolerance.store_s):
+            continue
+        if not all(_may_have_come(audit, event, part) for part in traces[event.output].parts_of(event)):
+            audit.flag(Rule.CROSSING, f"{piece_named(event)} is `kept`, but cannot have got there")
+
+
+def _may_have_come(audit: Audit, event: Kept, part: Part) -> bool:
+    """Return whether the node of `event` had held `part` before, or had been in reach of a node that had."""
+    node, by_s = event.node, event.t + SKEW_S
+    earlier = [h for h in part.holdings if h.from_s < (event.t if h.node == node else by_s)]
+    since_s = {holding.node: holding.from_s for holding in reversed(earlier)}
+    if node in since_s or (node in audit.stations and any(holder in audit.stations for holder in since_s)):
+        return True
+    return any(
+        c.start_s <= by_s and since_s.get(c.b if c.a == node else c.a, math.inf) <= c.end_s + SKEW_S
+        for c in audit.contacts_of[node]
+    )
 
 
 class LinkGroups:

@@ -73,6 +73,9 @@ class HandClock:
     def now(self) -> float:
         return self.now_s
 
+    def wall_s(self) -> float:
+        return self.now_s / self.speed
+
 
 class Ground:
     def __init__(self) -> None:

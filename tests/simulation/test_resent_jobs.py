@@ -53,3 +53,25 @@ def test_a_wait_on_a_clock_that_was_slow_brings_no_start_before_its_time(tmp_pat
         [service.submit(chain(not_before_s=NOT_BEFORE_S), FIRST_OPERATOR, this_try=this_try)]
     )
     assert 0 <= round(answer.record.start_s - first_s - NOT_BEFORE_S) <= 60
+
+
+def resent_after(stage: Services, fault: str, stood_wall_s: float = 0) -> tuple[float, Answer]:
+    """As `resent`, but `fault` strikes the site late in the wait. The clock stands for `stood_wall_s` meanwhile."""
+    stage.run(600)
+    first_s, speed = stage.now_s, stage.world.timeline.speed
+    stage.run(5000)
+    site = next(site for site in stage.world.fleet.sites if site != stage.leader())
+    stage.strike(fault, site, for_s=3 * speed)
+    stage.run(speed)
+    stage.world.machines[site].wall_s = lambda: stage.now_s / speed + stood_wall_s
+    stage.run(10 * speed)
+    this_try = ThisTry((stage.now_s - first_s) / speed + stood_wall_s)
+    job, service = chain(not_before_s=NOT_BEFORE_S, deadline_s=3600), stage.world.machines[site].core.service
+    return first_s, stage.hear([service.submit(job, FIRST_OPERATOR, this_try=this_try)])[0]
+
+
+@pytest.mark.parametrize("stood_wall_s", [0, 30])
+def test_a_site_that_was_paused_counts_the_wait_before_its_pause(tmp_path: Path, stood_wall_s: float) -> None:
+    first_s, answer = resent_after(Services(tmp_path), "pause", stood_wall_s)
+    assert answer.code == 201
+    assert 0 <= round(answer.record.start_s - first_s - NOT_BEFORE_S) <= 60

@@ -521,6 +521,9 @@ class StationHost(WorkerHost, Protocol):
     def stale_s(self) -> float:
         """After how long the station that has sent a piece may have let go of it."""
 
+    def wall_s(self) -> float:
+        """Read a clock of wall time, which goes on while the mission's stands or the host sleeps."""
+
     def uncancel(self, contact: Contact) -> None:
         """Undo a `cancel`. The contact comes up as soon as it can, even if it has begun."""
 

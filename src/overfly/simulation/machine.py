@@ -156,6 +156,9 @@ class Machine:
         """
         return math.inf
 
+    def wall_s(self) -> float:
+        return self.now() / self.speed
+
     def long_bytes_from(self, station: str) -> int:
         """Return 0, since a simulated message arrives all at once."""
         return 0

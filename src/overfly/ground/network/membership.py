@@ -28,7 +28,7 @@ from overfly.ground.network.speeds import Speeds
 from overfly.ground.network.stand_in import StandIn
 from overfly.ground.network.stations import StationNews, Unread
 from overfly.model.fleet import Fleet
-from overfly.model.ports import Seat, WorkerHost
+from overfly.model.ports import Seat, StationHost
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, LEADER_WALL_S, PATIENCE_WALL_S, SILENT_WALL_S
 
 FIRST_BEAT_WALL_S = CALL_WALL_S + SILENT_WALL_S
@@ -48,7 +48,7 @@ class Places(NamedTuple):
 
 
 class Membership:
-    def __init__(self, host: WorkerHost, fleet: Fleet) -> None:
+    def __init__(self, host: StationHost, fleet: Fleet) -> None:
         self._host = host
         self._fleet, self._sites = fleet, fleet.sites
         self._heard_s = dict.fromkeys((station.name for station in fleet.stations), -math.inf)

@@ -1,34 +1,49 @@
 """Tells how much mission time has surely passed in some wall time, on a clock that may have been slowed or stopped."""
 
 from collections import deque
+from typing import NamedTuple
 
-from overfly.model.ports import WorkerHost
+from overfly.model.ports import StationHost
 
 _CHANGES_KEPT = 2000
 
 
+class _Span(NamedTuple):
+    from_s: float
+    speed: float
+    is_seen: bool = True
+    """If not, the speed is only an average. The clock may have stood in any part, so the span counts only whole."""
+
+
 class Speeds:
-    def __init__(self, host: WorkerHost) -> None:
+    def __init__(self, host: StationHost) -> None:
         """A cluster's clock follows the wall clock. Any other may have stood until this station started."""
-        self._host, self._ticked_s = host, host.now()
-        self._from_s = deque([(0 if host.is_in_cluster else host.now(), host.speed)], maxlen=_CHANGES_KEPT)
+        self._host, self._ticked_s, self._ticked_wall_s = host, host.now(), host.wall_s()
+        self._spans = deque(
+            [_Span(0 if host.is_in_cluster else host.now(), host.speed)], maxlen=_CHANGES_KEPT
+        )
         """From when the clock has had each speed, with the latest last."""
 
     def tick(self, *, has_woken: bool) -> None:
         """Note the clock's speed. While this station was paused, the clock may have stood too."""
-        now_s, speed, before = self._host.now(), self._host.speed, self._from_s[-1][1]
-        if has_woken and not self._host.is_in_cluster:
-            self._from_s = deque([(now_s, speed)], maxlen=_CHANGES_KEPT)
+        now_s, speed, before = self._host.now(), self._host.speed, self._spans[-1].speed
+        wall_s, gap_s = self._host.wall_s(), now_s - self._ticked_s
+        if has_woken and gap_s > 0 and not self._host.is_in_cluster:
+            gap_wall_s = max(wall_s - self._ticked_wall_s, gap_s / max(speed, before))
+            self._spans += [_Span(self._ticked_s, gap_s / gap_wall_s, is_seen=False), _Span(now_s, speed)]
         elif speed != before:
-            self._from_s.append((now_s if speed > before else self._ticked_s, speed))
-        self._ticked_s = now_s
+            self._spans.append(_Span(now_s if speed > before else self._ticked_s, speed))
+        self._ticked_s, self._ticked_wall_s = now_s, wall_s
 
     def passed_s(self, wall_s: float, until_s: float) -> float:
         """Return the least mission time that the `wall_s` before the mission time `until_s` can have taken."""
         time_s = until_s
-        for from_s, speed in reversed(self._from_s):
-            span_s = min(max(0.0, time_s - from_s), wall_s * speed)
-            time_s, wall_s = time_s - span_s, wall_s - span_s / speed
-            if time_s > from_s:
+        for from_s, speed, is_seen in reversed(self._spans):
+            span_s = max(0.0, time_s - from_s)
+            if span_s and not is_seen and time_s == until_s:
                 break
+            if span_s > wall_s * speed:
+                time_s -= wall_s * speed if is_seen else 0
+                break
+            time_s, wall_s = time_s - span_s, wall_s - span_s / speed
         return until_s - time_s

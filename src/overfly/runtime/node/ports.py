@@ -6,6 +6,7 @@ import math
 import os
 import sqlite3
 import sys
+import time
 import traceback
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
@@ -246,6 +247,9 @@ class StationProcessHost(ProcessHost):
     @property
     def stale_s(self) -> float:
         return max(STALE_S, SILENT_WALL_S * self.speed)
+
+    def wall_s(self) -> float:
+        return time.time()
 
     def long_bytes_from(self, station: str) -> int:
         return self.network.long_bytes[station]

@@ -5,6 +5,7 @@ import hashlib
 import hmac
 
 import aiohttp
+import pytest
 from msgspec.structs import replace
 from starlette.responses import Response
 
@@ -12,9 +13,11 @@ from overfly.api.links import Grant, path_of
 from overfly.model.backup import TokenHash
 from overfly.model.ports import Entry
 from overfly.model.principal import Principal
+from overfly.security import connections
 from overfly.security.token_table import Token
 from overfly.security.tokens import Tokens, initial_records
 from tests.api.test_limits import Site, code_of, with_site
+from tests.credentials import identity_of
 from tests.runtime.memory_records import MemoryRecords
 
 
@@ -64,3 +67,22 @@ def test_a_token_from_a_backup_gets_one_key_for_its_links_at_all_sites() -> None
         assert one == other == await Tokens(records, "root").with_mark(16 * "a") and one.link_key
 
     asyncio.run(scenario())
+
+
+def test_only_a_valid_link_earns_its_address_more_handshakes(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(connections, "HANDSHAKES_PER_S", 1e-4)
+    monkeypatch.setattr(connections, "HANDSHAKE_BURST", 2.5)
+
+    async def scenario(site: Site, session: aiohttp.ClientSession) -> None:
+        async def codes(until_unix_s: int) -> set[int]:
+            url = site.url.replace("http", "https") + path_of(
+                Grant("k", "f00", "", until_unix_s), site.tokens
+            )
+            return {await code_of(session, url, {"Connection": "close"}) for _ in range(10)}
+
+        site.respond = Response(headers={"ETag": '"f00"'})
+        assert await codes(2**40) == {200}
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(codes(0), 1)
+
+    with_site(scenario, identity_of("oregon"))

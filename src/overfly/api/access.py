@@ -26,7 +26,7 @@ from overfly.security.rejections import Rejections
 from overfly.security.tokens import FRESH_WALL_S, Tokens
 
 ON_TOKEN = "on token"
-"""The ASGI scope key of the server's callback, which is called with the holder's name once a token is verified."""
+"""The ASGI scope key of the server's callback, which is told the caller's name once a token or link is verified."""
 
 _READS_BY_POST = ("/v1/quotes", "/v1/order-quotes", f"{CATALOGUE}/search")
 _HOW = "send the token from endpoints.json as 'Authorization: Bearer <token>'"
@@ -40,7 +40,7 @@ def guard(app: ASGIApp, public: ASGIApp, tokens: Tokens, reject: Rejections) -> 
     async def guarded(scope: Scope, receive: Receive, send: Send) -> None:
         scope["path"], on_token = scope["raw_path"].decode("latin-1"), scope.pop(ON_TOKEN)
         if not scope["path"].startswith(("/v1", "/metrics", CATALOGUE)):
-            return await public(scope, receive, send)
+            return await public({**scope, ON_TOKEN: on_token}, receive, send)
         if refusal := await _authenticate(scope, tokens, reject, FRESH_WALL_S):
             return await refusal(scope, receive, send)
         on_token(scope["holder"].name)

@@ -16,7 +16,7 @@ from fastapi import APIRouter, Request, Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from overfly.aio.bridge import awaited
-from overfly.api.access import holder_of
+from overfly.api.access import ON_TOKEN, holder_of
 from overfly.api.replies import as_http_errors, as_json, json_body, key_in, respond, segment_of
 from overfly.api.revocable import AnswerEnded, FindHolder, while_held
 from overfly.ground.network.calls import UNSURE
@@ -96,6 +96,7 @@ def with_links(public: ASGIApp, site: ASGIApp, tokens: Tokens) -> ASGIApp:
     """Pass a valid link to `site`, as its maker's request for the product. This runs in the API process."""
 
     async def route(scope: Scope, receive: Receive, send: Send) -> None:
+        on_token = scope.pop(ON_TOKEN)
         if not scope["path"].startswith(PREFIX) or scope["method"] not in ("GET", "HEAD"):
             return await public(scope, receive, send)
         text, _, signature = scope["path"].removeprefix(PREFIX).partition("/")
@@ -130,6 +131,9 @@ def with_links(public: ASGIApp, site: ASGIApp, tokens: Tokens) -> ASGIApp:
         expired = as_json(403, {"reason": "this link has expired; ask for a new one"})
         if maker is None or time.time() >= grant.until_unix_s:
             return await expired(scope, receive, send)
+        on_token(
+            f"{PREFIX}{maker.name}"
+        )  # Counted apart, so that readers never close their maker's connections.
         as_asked = {"method": "GET", "path": f"/v1/jobs/{segment_of(grant.key)}/product", "holder": maker}
         with suppress(AnswerEnded):
             await site({**scope, **as_asked}, receive, send_if_granted)

@@ -188,6 +188,18 @@ def test_the_page_of_a_job_that_has_not_begun_dates_its_plan_and_says_that_it_is
     assert [words for words in wanted if words not in said] == []
 
 
+def test_an_open_list_shows_that_a_product_has_expired_and_then_drops_its_job(fleet: Up, page: Page) -> None:
+    path = f"/{quote(KEY, safe='')}"
+    expired = fleet.ask("GET", path).json() | {"removed": "expired"}
+    sign_in(page, fleet.token)
+    row = page.locator("a.job", has_text=KEY)
+    expect(row).to_contain_text("delivered")
+    page.route(f"**{path}", lambda route: route.fulfill(json=expired))
+    expect(row).to_contain_text("expired")
+    page.route(f"**{path}/history", lambda route: route.fulfill(status=410, json={"reason": "expired"}))
+    expect(row).to_have_count(0)
+
+
 def test_a_download_that_fails_says_why(fleet: Up, page: Page) -> None:
     page.route("**/product", lambda route: route.fulfill(status=503, json={"reason": "no holder answers"}))
     page.goto(f"{fleet.urls[-1]}/console/#job={quote(KEY, safe='')}")

@@ -1,6 +1,6 @@
 // The newest jobs: listed once, and then kept up to date from the stream of changes.
 
-import { events, get } from "./api.js";
+import { events, get, jobPath } from "./api.js";
 import { Source } from "./sources.js";
 
 const MAX = 20000;
@@ -19,11 +19,31 @@ export function latencyOf(job, nowS) {
 
 export const percentile = (sorted, share) => sorted[Math.ceil(share * sorted.length) - 1];
 
+const hasProductExpired = async (job) => (await get(jobPath(job.key))).removed === "expired";
+const hasJobExpired = (job) =>
+  get(`${jobPath(job.key)}/history`).then(() => false, (error) => error.status === 410 || Promise.reject(error));
+/** A job may have been lost, or restored without its history. */
+const NOT_KEPT = [404, 409];
+
+/** Expiry goes in the order of the jobs' ends. So this asks about the oldest, and bisects only if that has expired. */
+async function expiredAmong(jobs, hasExpired) {
+  jobs.sort((a, b) => a.ended_s - b.ended_s);
+  let [low, high] = [0, jobs.length];
+  for (let place = 0; low < high; place = (low + high) >> 1) {
+    const isGone = await hasExpired(jobs[place]).catch((error) => !NOT_KEPT.includes(error.status) && Promise.reject(error));
+    if (isGone) low = place + 1;
+    else high = place;
+  }
+  return jobs.slice(0, low);
+}
+
 export class Jobs {
   #byKey = new Map();
   #cursor = null;
   #changed = false;
   source = new Source("the jobs", KEEP_ALIVE_WALL_S);
+  /** The stream of changes does not tell of it. */
+  expiry = new Source("what has expired", 2);
   /** Newest first. */
   all = [];
   /** Of the jobs that were delivered or failed, sorted. */
@@ -43,6 +63,7 @@ export class Jobs {
         this.source.heard();
       }
     });
+    this.expiry.poll(() => this.#expire());
   }
 
   /** Brings `all` and `latencies` up to date. */
@@ -63,6 +84,16 @@ export class Jobs {
       [cursor, after, listed] = [cursor ?? page.cursor, page.next, listed + page.jobs.length];
     }
     return cursor;
+  }
+
+  async #expire() {
+    const ended = [...this.#byKey.values()].filter(hasEnded);
+    const withProducts = ended.filter((job) => job.delivery && !job.removed);
+    for (const job of await expiredAmong(withProducts, hasProductExpired)) job.removed = "expired";
+    for (const job of await expiredAmong(ended, hasJobExpired)) {
+      this.#byKey.delete(job.key);
+      this.#changed = true;
+    }
   }
 
   #take(job) {

@@ -37,6 +37,7 @@ const sources = {
     doubts: new Source("the orbits", 5),
     sky: new Source("the positions", 0.5),
   }),
+  expiry: jobs.expiry,
 };
 const targetS = () => 60 * (Number($("#target").value) > 0 ? Number($("#target").value) : TARGET_MINUTES);
 let { is_led: isLed, refusing } = fleet;

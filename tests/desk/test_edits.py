@@ -150,6 +150,33 @@ async def test_a_standing_change_keeps_its_looks_through_an_edit_of_its_area() -
     assert [time_s for *_, time_s in third.steps[0].earlier.looks] == times_s
 
 
+async def forgotten_looks(area: object, between: object) -> set[tuple[float, float]]:
+    """Return the tiles of a first period that the third does not look back to, when the second has another area."""
+    world = World()
+    order = {"key": "watch", "recipe": "change", "schedule": "FREQ=HOURLY;INTERVAL=4;COUNT=3"}
+    await ask(world, "POST", "/v1/standing-orders", **order, area=area, starts=EPOCH.isoformat())
+    await world.play(2 * HOUR_S)
+    for edited in (between, area):
+        await ask(world, "PATCH", WATCH, area=edited)
+        await world.play(4 * HOUR_S)
+    assert len({part.bbox for period in periods(world) for part in period.parts}) == 1
+    first, _, third = ([step for step in job.steps if step.earlier] for job in world.admitted.values())
+    known = {(lat, lon) for step in third for lat, lon, _ in step.earlier.looks}
+    return {(step.lat, step.lon) for step in first} - known
+
+
+def polygon(*ring: tuple[float, float]) -> dict[str, object]:
+    return {"type": "Polygon", "coordinates": [[*ring, ring[0]]]}
+
+
+WITHOUT_A_CORNER = (0, 0), (0.5, 0), (0.5, 0.5), (0.4375, 0.5), (0.4375, 0.0625), (0, 0.0625)
+
+
+@played
+async def test_a_standing_change_keeps_its_looks_at_a_corner_that_is_cut_out_and_put_back() -> None:
+    assert await forgotten_looks([0, 0, 0.5, 0.5], polygon(*WITHOUT_A_CORNER)) == set()
+
+
 @played
 async def test_a_finer_resolution_cuts_a_standing_orders_parts_smaller() -> None:
     async def cuts_after(**edit: Any) -> list[Cut]:

@@ -19,6 +19,8 @@ from overfly.orders.order import Box, Order, Part, StandingOrder
 from overfly.orders.parts import MAX_PARTS
 from overfly.orders.recipes import Terms, job_over
 
+_Ground = tuple[Box, float]
+
 _MOST_KEPT = 2 * MAX_PARTS
 """Edits of its area can give a standing order any number of parts. It keeps the latest products of so many."""
 
@@ -28,14 +30,14 @@ def parts_before(order: Order, part: Part, orders: Iterable[Order]) -> list[Part
 
     For ground that is far from them all, it is the latest product of any, which knows the order's first baseline.
     """
-    found: dict[Box, Part] = {}
+    found: dict[_Ground, Part] = {}
     periods = (it for it in orders if _series(it) == _series(order) and it.created < order.created)
     for period in (latest_first := _latest_first(periods) if _series(order) else []):
-        same = [it for it in period.parts if it.bbox == part.bbox]
+        same = [it for it in period.parts if _ground(it) == _ground(part)]
         for other in same or (it for it in period.parts if _is_near(it.bbox, part.bbox)):
             if other.status == "delivered" or not other.ended:
-                found.setdefault(other.bbox, other)
-        if part.bbox in found:
+                found.setdefault(_ground(other), other)
+        if _ground(part) in found:
             break
     delivered = (it for period in latest_first for it in period.parts if it.status == "delivered")
     return list(found.values() or islice(delivered, 1))
@@ -64,13 +66,18 @@ def still_needed(orders: Sequence[Order], standing_orders: Iterable[StandingOrde
     """Return the keys of the periods that `parts_before` may yet find."""
     going_on = {(it.key, it.owner) for it in standing_orders if not it.ended}
     going_on |= {series for it in orders if not it.ended and (series := _series(it))}
-    latest = defaultdict[object, dict[Box, str]](dict)
+    latest = defaultdict[object, dict[_Ground, str]](dict)
     for period in _latest_first(it for it in orders if it.share_covered and _series(it) in going_on):
         its = latest[_series(period)]
         for part in period.parts:
             if part.status == "delivered" and len(its) < _MOST_KEPT:
-                its.setdefault(part.bbox, period.key)
+                its.setdefault(_ground(part), period.key)
     return {key for its in latest.values() for key in its.values()}
+
+
+def _ground(part: Part) -> _Ground:
+    """A box alone does not tell parts apart: a job drops the looks in its box that lie under none of its tiles."""
+    return part.bbox, part.area_km2
 
 
 def _series(order: Order) -> tuple[str, str] | None:

@@ -83,12 +83,11 @@ def ordered(
     series: list[JobHistory] | None = None,
     steepest_deg: float = 45,
     late_s: float = 0,
+    recipe: str = "change",
 ) -> tuple[Raster, list[Look]]:
     """Return the result of the recipe, with each tile seen from its own angle, and the looks that it took."""
     job = (
-        job_over(tiles, "change", terms)
-        if series is None
-        else job_in_series(tiles, terms, _latest(series, tiles))
+        job_over(tiles, recipe, terms) if not series else job_in_series(tiles, terms, _latest(series, tiles))
     )
     job = parse_job(job_to_json(job), fleet)
     imager, sizes_mb, outputs, looks = Imager(fleet), output_sizes_mb(job, fleet), {}, []
@@ -102,11 +101,11 @@ def ordered(
             inputs = [outputs[name] for name in step.inputs]
             outputs[step.id] = imager.compute(step.op, inputs, sizes_mb[step.id], product=False)
     if series is not None:
-        record = JobRecord("k", "delivered", "", "routine", 0, 0, 0, delivery=Delivery("change", {}, "", 1))
+        record = JobRecord("k", "delivered", "", "routine", 0, 0, 0, delivery=Delivery(recipe, {}, "", 1))
         tasks = (PlacedStep(f"cap{n}", 0, CAPTURE, "a", it.time_s, 0, 1, None) for n, it in enumerate(looks))
-        captures = captures_in(imager.compute("change", inputs, sizes_mb["change"], product=True))
+        captures = captures_in(imager.compute(recipe, inputs, sizes_mb[recipe], product=True))
         series.append(JobHistory(record, job, (), tuple(tasks), (), captures).thinned())
-    return decode(outputs["change"]), looks
+    return decode(outputs[recipe]), looks
 
 
 def marks(result: Raster) -> np.ndarray:

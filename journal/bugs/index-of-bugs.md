@@ -105,6 +105,16 @@
 
 | | |
 |---|---|
+| [a piece that was written too late is held after a restart](a-late-piece-is-held-after-a-restart.md) | |
+| [a site that had been paused refused a resent job](a-paused-site-refused-a-resent-job.md) | |
+| [an open console listed expired products as delivered](an-open-console-missed-expiry.md) | |
+| [`change` marks wrong pixels after a cloudy mosaic or thin haze](change-marks-pixels-after-a-mosaic-or-thin-haze.md) | |
+| [a station took denied passes that new orbits had added](new-orbits-brought-denied-passes.md) | |
+| [parts with one box were taken for the same ground](parts-with-one-box-were-taken-for-the-same-ground.md) | |
+| [going back from a refused stop stranded the satellites](refused-stop-stranded-satellites.md) | |
+| [a stop's hardware waits for an announced change](stops-hardware-waits.md) | |
+| [the check believed any `kept`](the-check-believed-any-kept.md) | |
+| [valid links counted as a flood of handshakes](valid-links-counted-as-a-flood.md) | |
 | [a failed contact counted against a piece's earlier hops](a-detour-blamed-its-earlier-hops.md) | |
 | [a late command was put down to its satellite](a-late-command-blamed-its-satellite.md) | |
 | [a simulated shard lagged, and logged no overrun](a-simulated-shard-lagged-unlogged.md) | |

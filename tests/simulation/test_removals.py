@@ -1,5 +1,6 @@
 """A product that its owner deletes, or that expires, is gone at every site for good, and its key stays taken."""
 
+from functools import partialmethod
 from pathlib import Path
 from typing import Any
 
@@ -11,6 +12,7 @@ from overfly.ground.records.schema import HEAD, SEGMENT, TOMBSTONE, head_of
 from overfly.model.expiry import ExpiryChange, Horizon
 from overfly.model.future import Future, spawn
 from overfly.model.listing import Query
+from overfly.model.messages import SKEW_S
 from overfly.model.ports import SEGMENTS
 from overfly.model.principal import FIRST_OPERATOR, Principal
 from overfly.model.trail import TrailQuery
@@ -18,6 +20,7 @@ from overfly.simulation.disk import MemoryDisk
 from tests.simulation.stage import STEP_S, Stage, chain
 from tests.simulation.test_accepted_loss import lose_the_records
 from tests.simulation.test_archive import ADA, at_desk, until_archived
+from tests.simulation.test_clocks import Skewed
 from tests.swarm import trial as trials
 
 HOUR = 1 / 24
@@ -222,6 +225,18 @@ def test_one_clock_that_runs_ahead_expires_nothing(tmp_path: Path, monkeypatch: 
         moving = spawn(site._removals.move_horizon(*entries, 1))
     result(stage, moving)
     assert stage.ask(site.host.name, "product", "a").code == 200
+
+
+def test_sites_whose_clocks_are_as_far_ahead_as_allowed_expire_nothing_early(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(trials.Trial, "__init__", partialmethod(trials.Trial.__init__, speed=1))
+    stage = Skewed(tmp_path)
+    stage.clocks.ahead_s.update(dict.fromkeys(stage.world.fleet.sites, SKEW_S))
+    stage.run(100)
+    keep(stage, HOUR / 60)
+    expired = stage.until("expired")
+    assert expired["products_s"] <= expired["t"] - 60
 
 
 def test_expiry_is_prompt_however_seldom_jobs_are_archived(

@@ -28,6 +28,7 @@ from overfly.ground.records.schema import (
     head_of,
 )
 from overfly.ground.site import SiteCore
+from overfly.model.fleet import Fleet
 from overfly.model.job import UNDER_WAY, JobRecord
 from overfly.model.plan import Reservations
 from overfly.model.ports import PIECES
@@ -57,7 +58,7 @@ class Invariants:
         self.records: dict[str, JobRecord] = {}
         """The latest record of each job."""
         self.tombstones: dict[str, JobRecord] = {}
-        self._ledger = Ledger(world.fleet)
+        self._ledger, self._ledgers_fleet = Ledger(world.fleet), world.fleet
         self._max_segments: Counter[str] = Counter()
         self._copies = CopyBound(world)
         self._changes = 0
@@ -159,9 +160,7 @@ class Invariants:
             if self._mismatches[term] > CHECKS_TO_CATCH_UP:
                 self._flag("one-leader", f"{machine.name} still leads, in a term that is over")
         elif state != self._agreed:
-            summed = self._ledger
-            if leader.state.fleet.capabilities != self._world.fleet.capabilities:
-                (summed := Ledger(leader.state.fleet)).apply(list(self._ledger.held.values()))
+            summed = self._ledger_for(leader.state.fleet)
             if _equal(leader.sequencer.committer.ledger, summed) and _equal(
                 self._world.replicas._planners[machine.name].ledger, summed
             ):
@@ -170,6 +169,13 @@ class Invariants:
                 self._mismatches[state] += 1
                 if self._mismatches[state] > CHECKS_TO_CATCH_UP:
                     self._flag("ledger", f"the ledger of {machine.name} is not the sum of the live plans")
+
+    def _ledger_for(self, fleet: Fleet) -> Ledger:
+        """Return the sum of the plans in the records, as shares of what the nodes of `fleet` have."""
+        if fleet.capabilities == self._ledgers_fleet.capabilities:
+            return self._ledger
+        (summed := Ledger(fleet)).apply(list(self._ledger.held.values()))
+        return summed
 
     def _watch_shards(self, machine: Machine) -> None:
         """Check that only a key's owner has a controller for it, and that no job stays without one."""
@@ -269,6 +275,8 @@ class Invariants:
 
     def _reserve(self, reservations: Reservations) -> None:
         self._changes += 1
+        fleet = self._world.contacts.almanac.roster(self._world.fleet, self._world.timeline.now_s)
+        self._ledger, self._ledgers_fleet = self._ledger_for(fleet), fleet
         job, rows = reservations.owner, self._ledger.unpack(reservations)
         # Bytes that are in a store already are reserved whether or not they fit.
         new = replace(reservations, packed=self._ledger.pack(job, rows[rows[:, FLAGS] & SUNK == 0]).packed)

@@ -2,7 +2,8 @@
 
 from collections import defaultdict
 from collections.abc import Callable
-from functools import partial
+from copy import copy
+from functools import cached_property, partial
 from random import Random
 from typing import Any
 from unittest.mock import patch
@@ -10,6 +11,7 @@ from unittest.mock import patch
 from overfly.ground.site import shard_core, site_core, station_core
 from overfly.model.future import Future
 from overfly.model.messages import SKEW_S
+from overfly.model.ports import Computer
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.machine import Machine
 from overfly.simulation.shards import SimulatedShard
@@ -51,6 +53,12 @@ class _Host:
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._host, name)
+
+    @cached_property
+    def computer(self) -> Computer:
+        """It times its steps on the node's own clock, as on a real host."""
+        (computer := copy(self._host.computer))._host = self
+        return computer
 
     def log(self, event: str, t: float = 0, **fields: object) -> None:
         """The record has the true times, since the check allows a simulation's events no skew."""

@@ -36,6 +36,7 @@ from overfly.model.expiry import DELETED, Expiring, ExpiryPolicy, ExpiryStatus
 from overfly.model.future import Future, spawn
 from overfly.model.identity import JobId
 from overfly.model.job import JobRecord
+from overfly.model.messages import SKEW_S
 from overfly.model.ports import Entry, SiteHost, next_turn
 from overfly.model.preconditions import Precondition, require, version_of
 from overfly.model.trail import AnyEntry, count_key
@@ -125,7 +126,8 @@ class Removals:
         host, membership, before = self._host, self._membership, head_of(head).horizon
         if membership.lead is None or membership.leader in (None, host.name):
             return
-        after = before.merged(policy_of(policy).horizon_at(min(host.now(), membership.lead.sent_s)))
+        surely_past_s = min(host.now(), membership.lead.sent_s) - SKEW_S
+        after = before.merged(policy_of(policy).horizon_at(surely_past_s))
         if max(after.products_s - before.products_s, after.jobs_s - before.jobs_s) >= step_s:
             host.log("removal_asked", before_s=after.products_s)
             moved = replace(head_of(head), horizon=after)

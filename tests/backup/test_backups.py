@@ -74,6 +74,9 @@ class Api(Client):
     def segment(self, number: int) -> list[SavedJob]:
         return [SavedJob(number, self.history("archived"))]
 
+    def status(self, key: str) -> JobRecord:
+        return self.records[key]
+
     def history(self, key: str) -> JobHistory:
         return JobHistory(self.records[key], Job(key, STEPS), (), (), ())
 

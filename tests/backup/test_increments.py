@@ -11,7 +11,7 @@ from overfly.backup.lost_folders import Leftovers
 from overfly.backup.take import take_backup
 from overfly.model.backup import SavedJob, Snapshot
 from overfly.model.errors import InputError
-from tests.backup.test_backups import Api
+from tests.backup.test_backups import Api, products_in
 from tests.backup.test_removed_products import Removing, fates
 
 
@@ -69,3 +69,15 @@ def test_no_increment_is_made_that_could_not_be_restored(series: Path, gone: str
     with pytest.raises(DamagedBackup):
         take_backup(NextDay("archived"), series / "3", after=series / "2")
     assert not (series / "3").exists()
+
+
+@pytest.mark.parametrize("is_back", [True, False])
+def test_an_increment_saves_a_product_that_was_left_out_once_it_is_back(
+    tmp_path: Path, is_back: bool
+) -> None:
+    take_backup(Api(), tmp_path / "0", without_product=["archived", "recent"])
+    (api := NextDay()).lost = set() if is_back else {"archived", "recent"}
+    take_backup(api, tmp_path / "1", after=tmp_path / "0")
+    backup = Backup.verified(tmp_path / "1")
+    lacking = {key for key, data in products_in(backup).items() if data is None}
+    assert lacking == set(backup.manifest.without_product) == api.lost

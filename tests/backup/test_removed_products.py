@@ -167,3 +167,10 @@ def test_a_restored_cluster_s_clock_is_past_all_that_the_old_disks_show_expired(
     [advice] = re.findall(r"`(starts = .*)`", str(refusal.value))
     file.write_text(re.sub(r"starts = .*", advice, file.read_text()))
     assert restore_cluster(backup, bundles, data, (), left).mission_s >= 50_000
+
+
+@pytest.mark.parametrize("is_shown", [True, False])
+def test_a_deleted_product_is_not_reused_from_an_earlier_backup(tmp_path: Path, is_shown: bool) -> None:
+    earlier, api = take_backup(Api(), tmp_path / "earlier"), Removing("archived", is_shown=is_shown)
+    backup = take_backup(api, tmp_path / "backup", reuse=earlier.folder)
+    assert [path.read_bytes() for path in backup.folder.glob("products/*")] == [product_of("recent")]

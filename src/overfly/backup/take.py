@@ -130,8 +130,12 @@ class _Copier:
         self._after = Earlier(path, sha256_of(earlier.folder / files.MANIFEST))
         self._segments, recent = manifest.segments, earlier.recent_jobs()
         self._archived = Counter(manifest.statuses) - _statuses_of(recent)
+        for key in manifest.without_product:
+            try:
+                self._copy_product(self._client.status(key), snapshot.horizon)
+            except NoAnswer:
+                self._without_product[key] = True
         self._in_earlier = {job.history.record.key for job in recent if job.history.record.delivery}
-        self._without_product |= dict.fromkeys(manifest.without_product, True)
 
     def copy(self, snapshot: Snapshot) -> list[SavedJob]:
         """Copy the snapshot's archive segments and products that the backup lacks. Return its unarchived jobs."""
@@ -217,7 +221,7 @@ class _Copier:
             self._without_product[record.key] = True
             return
         path = self._folder / name
-        if not self._take_from_earlier(delivery, path):
+        if not self._take_from_earlier(record.key, delivery, path):
             try:
                 self._client.fetch_product(record.key, path)
             except Gone:
@@ -236,11 +240,14 @@ class _Copier:
         self._checksums[name] = delivery.sha256
         self.products += 1
 
-    def _take_from_earlier(self, delivery: Delivery, path: Path) -> bool:
+    def _take_from_earlier(self, key: str, delivery: Delivery, path: Path) -> bool:
         """Copy a delivery's product from the earlier backup to `path`. Return whether it was there and is intact.
 
         The file is copied and not hard-linked, so that damage to one backup cannot affect the other.
+        A product that has been removed since is left to the download, which then finds it gone.
         """
+        if not self._reused or self._client.status(key).removed:
+            return False
         candidates = (folder / product_name(delivery) for folder in self._reused)
         try:
             if (earlier := next(filter(Path.is_file, candidates), None)) is None:

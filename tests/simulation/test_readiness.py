@@ -4,12 +4,14 @@ from pathlib import Path
 
 import pytest
 
+from overfly.ground.products import sweep
 from overfly.ground.products.parts import put_product
 from overfly.model.future import spawn
 from overfly.model.ports import PRODUCTS
 from overfly.simulation.disk import MemoryDisk
 from overfly.workloads.faults import Kind
 from tests.simulation.stage import PATIENCE_S, Stage, chain
+from tests.simulation.test_archive import until_archived
 from tests.simulation.test_ground_faults import holders_of
 from tests.simulation.test_removals import holders
 from tests.swarm.removing import with_settings
@@ -145,3 +147,27 @@ def test_a_site_that_is_ready_has_the_third_copy_of_a_product_that_has_just_come
     answered = spawn(answer())
     stage.run(300)
     assert answered.result() == (None, True)
+
+
+@pytest.mark.parametrize("restarts", [True, False], ids=["after a start", "after one bad read"])
+def test_a_site_is_not_ready_while_it_has_yet_to_find_its_corrupt_products(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, restarts: bool
+) -> None:
+    monkeypatch.setattr(sweep, "_PAUSES_AFTER_A_BAD_READ", 500)  # As if the disk held far more.
+    stage = Stage(tmp_path, *(chain(f"j{i}", size_mb=100, lon=6 * i) for i in range(24)))
+    until_archived(stage, 24)
+    site = stage.world.fleet.sites[1]
+    until_ready(stage, site)
+    disk = stage.world.machines[site].disk
+    whole = [(key, label, disk.get(PRODUCTS, key)) for key, label in disk.labels(PRODUCTS)]
+    for key, label, data in whole:
+        disk.put(PRODUCTS, key, label, data[:-1] + bytes([data[-1] ^ 1]))
+    disk.sync()
+    if restarts:
+        stage.strike("reboot", site, for_s=1)
+        stage.run(2)
+    else:
+        assert stage.ask(site, "product", whole[-1][0]).code == 200
+    until_ready(stage, site)
+    disk = stage.world.machines[site].disk
+    assert len(whole) > 5 and [key for key, _, data in whole if disk.get(PRODUCTS, key) != data] == []

@@ -14,7 +14,7 @@ from overfly.ground.products.checked import CheckedSegments
 from overfly.ground.products.object_sweep import ObjectSweep
 from overfly.ground.products.scrubber import Scrubber
 from overfly.ground.products.surplus import Surplus
-from overfly.ground.products.sweep import sweep_for_ever
+from overfly.ground.products.sweep import Sweep
 from overfly.ground.products.uploader import Uploader
 from overfly.ground.products.uploads import Uploads
 from overfly.ground.records.archive import Archive
@@ -68,6 +68,7 @@ class SiteCore(StationCore):
         self.scrubber = Scrubber(
             host, self.membership, self.products, self.registry, checked, self._raise_alarm
         )
+        self._product_sweep = Sweep(host, self.products, self.archive)
         self._archiver = Archiver(
             self.host,
             self.fleet,
@@ -152,6 +153,8 @@ class SiteCore(StationCore):
             return "this site has not caught up with the job records"
         if not await self.scrubber.has_share_now():
             return "this site is checking or fetching its share of the archive and of the products"
+        if not self._product_sweep.has_verified_the_disk:
+            return "this site is reading all of its products, as it does after a start or a bad read"
         return None
 
     def start(self) -> None:
@@ -164,7 +167,7 @@ class SiteCore(StationCore):
         if self.uploader and self.products.uploads:
             self.uploader.start()
             spawn(ObjectSweep(self.host, self.membership, self.products.uploads).work())
-        spawn(sweep_for_ever(self.host, self.products, self.archive))
+        spawn(self._product_sweep.work())
 
     def jobs(self) -> list[str]:
         return list(self.leader.sequencer.jobs.saved) if self.leader else super().jobs()

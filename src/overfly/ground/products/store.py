@@ -65,6 +65,8 @@ class ProductStore:
         """A control site sets this if the fleet keeps its products in an object store."""
         self.has_lost_one = False
         """Set when a product fails a read, so that the scrubber starts a round."""
+        self.bad_reads = 0
+        """How often a part on this disk has been newly found corrupt or unreadable."""
         self._account, self._settings = store.account, fleet.settings
         self.wanted_bytes: dict[str, float] = {}
         """For each product that has found no room on this disk, how much it needs."""
@@ -338,5 +340,6 @@ class ProductStore:
         return key not in self.wanted_bytes
 
     def _doubted(self, reason: str) -> None:
+        self.bad_reads += 1
         self.note_loss()
         self._on_damage(reason)

@@ -1,39 +1,14 @@
 """Stations' disks that are short of room or slow, and copies that come late."""
 
-from functools import partial
 from pathlib import Path
 
 import pytest
 
-from overfly.model.plan import Output
-from overfly.runtime.node.ports import store_deadline_s
 from overfly.simulation.machine import Machine
 from tests.known_issues.marks import known_issue_with_control, promised
-from tests.pieces import cut
 from tests.simulation import test_full_disks
-from tests.simulation.stage import Stage, chain
+from tests.simulation.stage import chain
 from tests.simulation.test_full_disks import Disks, delivered, used_bytes
-
-
-@known_issue_with_control("a piece from orbit whose write is over two wall seconds late is discarded")
-def test_a_station_whose_syncs_take_seconds_keeps_a_piece_from_a_satellite(
-    tmp_path: Path, is_triggered: bool
-) -> None:
-    stage = Stage(tmp_path, chain())
-    stage.run(100)
-    machine = stage.world.machines[stage.leader()]
-
-    def sync() -> None:
-        stage.world.timeline.now_s += 3 * machine.speed if is_triggered else 1
-
-    machine.disk.sync, machine.store_deadline_s = sync, partial(store_deadline_s, machine)
-    [(piece, data)] = cut(Output("x", "cap", 1), b"1", 1, 10, {}, 9000)
-    for _ in range(2):
-        held = machine.core.store.take(
-            piece, data, stage.world.fleet.satellites[0].name, closes_s=stage.now_s + 600
-        )
-    with promised():
-        assert held is not None
 
 
 @known_issue_with_control("a site does not know what admission has promised of its disk")

@@ -127,7 +127,6 @@ class Invariants:
     def _watch_store(self, machine: Machine) -> None:
         store = machine.core.store
         held = [held for job in store.jobs for held in store.of_job(job)]
-        held += store._awaited.values()
         if sorted(h.key for h in held) != [key for key, _ in machine.disk.labels(PIECES)]:
             self._flag("store", f"the index of {machine.name} differs from its disk")
         if abs(sum(h.piece.size_mb for h in held) - store.used_mb) > 0.01:

@@ -15,11 +15,7 @@ is sent one twice, it checks all that it has of it and all that comes. So a chan
 
 A piece must be transferred within one contact. If a slow host finishes writing a received piece only after the
 driver's deadline, the store discards the piece as if it had never arrived. One reading of the clock serves both for
-that decision and as the time of the `stored` event.
-
-A station whose every write is that slow would then take nothing. So it leaves such a piece on its disk for a while,
-without holding it, and asks for it again. The piece is then durable as its last byte comes, and needs no write.
-A write that is late by over `CALL_WALL_S` was a stall, and not a slow disk.
+that decision and as the time of the `stored` event. A station asks for such a piece again: see `late_pieces.py`.
 """
 
 import math
@@ -29,6 +25,7 @@ import google_crc32c
 
 from overfly.dtn.disk_account import DiskAccount
 from overfly.dtn.index import Held, Index
+from overfly.dtn.late_pieces import LatePieces
 from overfly.dtn.proofs import is_genuine, matches_digest
 from overfly.dtn.rations import Charge, Rations, label_bytes
 from overfly.model import codec
@@ -40,15 +37,13 @@ from overfly.model.overruns import log_overrun
 from overfly.model.plan import Output
 from overfly.model.ports import PIECES, SPOOLS, UNCLAIMED, Countdown, Host, call_next_turn
 from overfly.model.real_sizes import WHOLE_BYTES
-from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, PATIENCE_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S
 
 _decode = codec.decoder(Held)
 _SCRUB_BYTES = 8_000_000
 """How many bytes a scrub reads before it lets the node's other work run."""
 UNREADABLE_S, UNREADABLE_WALL_S = 1800, 120
 """How long a piece must have been unreadable to be set aside. The longer of the two times applies."""
-AWAITED_S = 900
-"""How long a piece that was written too slowly waits to come again, or `PATIENCE_WALL_S` if that is longer."""
 _MORE_READS = 3
 """How often a piece whose bytes were wrong is read again before it is deleted."""
 _FORGED = "a piece is not as its maker signed it"
@@ -94,10 +89,9 @@ class Store(Index):
         """The outputs of which no piece here, and none that comes, is taken on trust."""
         self._unreadable: set[Held] = set()
         self._aside: dict[tuple[Output, int], Held] = {}
-        self._awaited: dict[tuple[Output, int], Held] = {}
-        """The pieces that were durable too late. They are on the disk, but are held only if they come again."""
         self._serial = 0
         self.rations = Rations(host, self.jobs, on_ground=on_ground)
+        self._late = LatePieces(host, self.rations)
         self.account = DiskAccount(host)
         self.used_mb = 0.0
         self._found: list[Held] = []
@@ -118,6 +112,7 @@ class Store(Index):
             self._serial = max(self._serial, int(held.key))
         self._verified.clear()  # `Custody.resume` checks what was being relayed.
         self.rations.load()
+        self._late.clear()
         self._log_runs("kept", self._found)
 
     def found_mb(self) -> dict[str, float]:
@@ -157,11 +152,7 @@ class Store(Index):
         if not self._admits(piece, data, source, is_to_keep=source_route is None):
             return None
         if self.awaits(piece):
-            self.used_mb -= piece.size_mb
-            self._index(held := self._awaited.pop((piece.output, piece.index)))
-            held.seen(source, self._host.now())
-            self._log_runs("stored", [held], **{"from": source})
-            return held
+            return self._take_again(piece, source, closes_s)
         host, charge = self._host, self._charge_for(piece, len(data), source, source_route)
         if not self.rations.allows(source, piece.output.job, charge):
             return None
@@ -177,8 +168,9 @@ class Store(Index):
             self._log_runs("stored", [held], t=round(now_s, 3), **{"from": source})
         elif is_new:
             self._unindex(held)
-            if self._on_ground and now_s <= by_s + CALL_WALL_S * host.speed:
-                self._await_again(held)
+            if self._on_ground:
+                self.used_mb -= piece.size_mb
+                self._late.add(held, is_from_orbit=closes_s < math.inf)
             else:
                 self._delete(held)
                 self._disk.sync()  # Otherwise a restart would find a piece for which no room is booked.
@@ -190,19 +182,20 @@ class Store(Index):
         return held
 
     def awaits(self, piece: Piece) -> bool:
-        """Return whether `piece` was written too slowly, and will be taken without a write if it comes again."""
-        held = self._awaited.get((piece.output, piece.index))
-        return held is not None and held.piece == piece
+        """Return whether `piece` was written too slowly, and is durable already if it comes again."""
+        return self._late.has(piece)
 
-    def _await_again(self, held: Held) -> None:
-        host, place = self._host, (held.piece.output, held.piece.index)
+    def _take_again(self, piece: Piece, source: str, closes_s: float) -> Held | None:
+        """Hold a late piece from this moment, unless it has lain unread until its contact is over.
 
-        def give_up() -> None:
-            if self._awaited.get(place) is held:
-                self._delete(self._awaited.pop(place))
-
-        self._awaited[place] = held
-        host.at(host.now() + max(AWAITED_S, PATIENCE_WALL_S * host.speed), give_up)
+        Nobody is told until a restart would find it too, however long that takes.
+        """
+        if (came_s := self._host.now()) > max(closes_s, self._host.store_deadline_s(closes_s)):
+            return None
+        self._index(held := self._late.hand_back(piece))
+        held.seen(source, came_s)
+        self._log_runs("stored", [held], t=round(came_s, 3), **{"from": source})
+        return held
 
     def _admits(self, piece: Piece, data: bytes, source: str, *, is_to_keep: bool) -> bool:
         if not is_intact(piece, data):
@@ -462,9 +455,9 @@ class Store(Index):
 
     def _index(self, held: Held) -> None:
         output = held.piece.output
-        for unheld in (self._aside, self._awaited):
-            if unheld and (replaced := unheld.pop((output, held.piece.index), None)):
-                self._delete(replaced)
+        if self._aside and (replaced := self._aside.pop((output, held.piece.index), None)):
+            self._delete(replaced)
+        self._late.discard(output, held.piece.index)
         self.jobs.setdefault(output.job, {}).setdefault(output, {})[held.piece.index] = held
         self.used_mb += held.piece.size_mb
         if held.resting:

@@ -134,3 +134,28 @@ def test_sites_on_unlimited_lines_have_less_than_two_hours_to_copy_a_product_aga
     draft.fault(450, "dropout", "beta", 100)
     draft.stored(4000, "gamma", "mask", "alpha")
     draft.breaks(Rule.GROUND_COPIES, "lost its copy on beta")
+
+
+@pytest.mark.parametrize(
+    ("made_to_lag", "stood", "lag_s", "is_excused"),
+    [
+        (["alpha"], ["alpha"], 3000, True),
+        (["beta", "gamma"], ["beta", "gamma"], 3000, True),
+        (["gamma"], ["gamma"], 3000, False),
+        (["alpha"], ["alpha"], 500, False),
+        (["alpha"], [], 3000, False),
+        (["gamma"], ["alpha"], 3000, False),
+    ],
+)
+def test_a_lag_excuses_a_lost_copy_only_while_its_holder_or_most_sites_were_made_to_stand_still(
+    draft: Draft, made_to_lag: list[str], stood: list[str], lag_s: float, is_excused: bool
+) -> None:
+    draft.fault(450, "dropout", "beta", 100)
+    draft.log(600, made_to_lag[0], "disturbance", kind="lag", nodes=made_to_lag, for_s=3000)
+    for site in stood:
+        draft.log(3600, site, "failure", kind="overrun", about=[site], jobs=[], lag_s=lag_s, work="timer")
+    draft.stored(4000, "gamma", "mask", "alpha")
+    if is_excused:
+        draft.passes()
+    else:
+        draft.breaks(Rule.GROUND_COPIES, "lost its copy on beta")

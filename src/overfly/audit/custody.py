@@ -14,6 +14,7 @@ from overfly.audit.holdings import Holding, Part, Trace, Traces, assumed_holders
 from overfly.audit.job_log import JobLog
 from overfly.audit.outages import NO_CONTACT
 from overfly.audit.record import Contact
+from overfly.audit.standstills import standstill_s
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
 from overfly.model.job import Job
@@ -159,12 +160,13 @@ def overdue(audit: Audit, gap: Gap) -> bool:
     start_s, end_s, outages = gap.lost.until_s, gap.until_s, audit.outages
     if end_s - start_s <= ON_GROUND_S or end_s > outages.records_lost_s:
         return False
-    excused_s = outages.seconds(gap.survivor, start_s, end_s, NO_CONTACT | {"isolate"})
-    excused_s += outages.seconds(gap.lost.node, start_s, end_s, ("rollback", "damage"))
+    faults = outages.during(gap.survivor, start_s, end_s, NO_CONTACT | {"isolate"})
+    faults += outages.during(gap.lost.node, start_s, end_s, ("rollback", "damage"))
+    excused, excused_s = [(fault.begin_s, fault.end_s) for fault in faults], 0.0
     if gap.survivor in audit.stations:
-        excused_s += sum(
-            max(0, min(end_s, to_s) - max(start_s, from_s)) for from_s, to_s in outages.without_control
-        )
+        excused += outages.without_control
+        excused_s = standstill_s(audit, gap.survivor, start_s, end_s, excused)
+    excused_s += sum(max(0, min(end_s, to_s) - max(start_s, from_s)) for from_s, to_s in excused)
     single_s = end_s - start_s - excused_s
     if gap.survivor in audit.stations:
         limit_s = math.inf if audit.fleet.ground else ON_GROUND_S + audit.tolerance.recovery_s

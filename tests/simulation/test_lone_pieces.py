@@ -411,3 +411,61 @@ def test_a_lost_copy_is_made_again_before_those_that_are_only_doubted_in_a_job_t
     monkeypatch.setattr(Pacer, "offer_data_bundle", note)
     assert stage.until("stored", **{"from": HOLDER})["offset_mb"] == alone.piece.index * SIZE_MB
     assert pressing <= {alone.piece.index}
+
+
+def with_a_lost_copy_and_no_leader(folder: Path) -> Stage:
+    """`HOLDER` is told that the last of its three pieces has lost its other holder, and then hears no more."""
+    stage, lost, working = Stage(folder, chain(not_before_s=86_400), shape="tight"), "s-001", "s-002"
+    stage.until("booked")
+    core, output = stage.world.machines[HOLDER].core, stage.plan("a").tasks[0].output
+    stage.strike("reboot", *stage.world.fleet.sites, for_s=9 * 3600)
+    stage.strike("blackout", HOLDER, for_s=BELIEVE_S)
+    for piece, data in cut(output, bytes(3), 3, 3 * SIZE_MB, {"cap": 1}, 2e5):
+        core.store.take(piece, data, lost if piece.index == 2 else working)
+    stage.strike("dropout", lost)
+    stage.run(60)
+    tell_of_loss(stage, lost)
+    return stage
+
+
+def tell_of_loss(stage: Stage, lost: str) -> None:
+    core, word = stage.world.machines[HOLDER].core, SuspectCopies({lost: stage.now_s}, "a")
+    core._copies.note_losses(word)
+    core.obey(word)
+
+
+@pytest.fixture
+def pressing(monkeypatch: pytest.MonkeyPatch) -> set[int]:
+    """The pieces of which a pressing spare has been offered."""
+    offer, offered = Pacer.offer_data_bundle, set[int]()
+
+    def note(pacer: Pacer, bundle: DataBundle, now_s: float) -> None:
+        offered.update([bundle.piece.index] * bundle.source_route.is_pressing)
+        offer(pacer, bundle, now_s)
+
+    monkeypatch.setattr(Pacer, "offer_data_bundle", note)
+    return offered
+
+
+def test_a_lost_copy_still_comes_first_after_its_holder_has_restarted(
+    tmp_path: Path, pressing: set[int]
+) -> None:
+    stage = with_a_lost_copy_and_no_leader(tmp_path)
+    stage.strike("reboot", HOLDER, for_s=60)
+    assert stage.until("stored", **{"from": HOLDER})["offset_mb"] == 2 * SIZE_MB
+    assert 2 in pressing
+
+
+def test_a_copy_that_was_made_again_before_a_restart_takes_no_time_after_it(
+    tmp_path: Path, pressing: set[int]
+) -> None:
+    stage = with_a_lost_copy_and_no_leader(tmp_path)
+    stage.world.machines[HOLDER].core.custody.copies._copied[stage.plan("a").tasks[0].output] = {}
+    stage.until("stored", offset_mb=2 * SIZE_MB, **{"from": HOLDER})
+    stage.run(600)
+    stage.strike("reboot", HOLDER, for_s=60)
+    stage.run(120)
+    pressing.clear()
+    tell_of_loss(stage, "s-001")
+    stage.run(BELIEVE_S)
+    assert 2 not in pressing

@@ -115,7 +115,7 @@ class SecondCopies:
         A piece whose copy may have been lost meanwhile gets a spare, and the output is saved once that is confirmed.
         """
         output = held.piece.output
-        if output not in self._copied and not self._on_ground:
+        if (source_route.spare or output not in self._copied) and not self._on_ground:
             self._write_other_holder(held)
         copied = self._copied.setdefault(output, {})
         copied[held.piece.index] = _Copy(tuple(hop.to for hop in source_route.route), held.other_holder_s)
@@ -135,6 +135,7 @@ class SecondCopies:
     def _write_other_holder(self, held: Held) -> None:
         """Put a piece's other holder on disk, so that its output is known after a restart to have left this node.
 
+        So is each spare's, lest a restarted holder count on the lost copy again, and take others' time to replace it.
         The routes that start here stay unwritten, as in `Custody.send`.
         """
         relayed = [route for route in held.source_routes if route.origin != self._host.name]

@@ -55,6 +55,7 @@ from overfly.model.messages import BELIEVE_S, GatherStrays, Holding, Release, Su
 from overfly.model.plan import Hop, Output
 from overfly.model.ports import Host
 from overfly.satellite.assignment import Assignment
+from overfly.satellite.lost_copies import LostCopies, LostCopy
 
 UNHEARD_S = 2400
 """By then the other holder and ground control have each left two questions unanswered."""
@@ -108,6 +109,7 @@ class CopyKeeper:
         """The holders that each job has lost by ground control's word, and by when."""
         self._counted_on: dict[Held, tuple[set[str], float]] = {}
         """Where each piece that is known to be alone was last believed to have a copy, and when."""
+        self._lost_copies = LostCopies(host.disk)
         self._crosslinked_s = 0.0
         """When a crosslink last came up."""
 
@@ -189,6 +191,7 @@ class CopyKeeper:
 
     def review(self) -> None:
         """Offer a spare of each piece that wants one on the contacts that are up, the most in want first."""
+        self._recall_lost_copies()
         self._never_copied = {h for h in self._never_copied if not h.other_holder and self._store.holds(h)}
         self._counted_on = {
             h: at for h, at in self._counted_on.items() if not h.other_holder and self._store.holds(h)
@@ -199,6 +202,27 @@ class CopyKeeper:
         self._offered = {c: self._offered.get(c, {}) for c in self._links.up.values()} if wanting else {}
         for contact in self._offered:
             self._offer(contact, wanting)
+        self._lost_copies.write([copy for held in self._wants if (copy := self._lost_copy(held))])
+
+    def _lost_copy(self, held: Held) -> LostCopy | None:
+        told_s = self._lost_s.get(held.job, {})
+        if not (losers := sorted(self._losers(held) & told_s.keys()) if told_s else []):
+            return None
+        piece, (nodes, at_s) = held.piece, self._last_belief(held)
+        lost_s = {node: told_s[node] for node in losers}
+        return LostCopy(
+            piece.output, piece.index, tuple(sorted(nodes)), at_s, lost_s, self._wants[held].since_s
+        )
+
+    def _recall_lost_copies(self) -> None:
+        while self._lost_copies.found:
+            copy = self._lost_copies.found.pop()
+            lost_s = {node: at_s for node, at_s in copy.lost_s.items() if node in self._fleet.index}
+            if held := self._store.pieces(copy.output).get(copy.index):
+                held.seen_alone()
+                self._counted_on[held] = set(copy.counted_on), copy.counted_s
+                self._lost_s[held.job] = lost_s | self._lost_s.get(held.job, {})
+                self._wants[held] = _Want(copy.wanted_s)
 
     def _in_order(self, wanting: list[Held]) -> list[Held]:
         outputs = {held.piece.output for held in wanting}

@@ -7,12 +7,12 @@ import httpx
 import pytest
 
 from overfly.client.connection import Connection
-from overfly.dtn.signatures import Signer, satellite_key
-from overfly.model.messages import EndJobs
+from overfly.dtn.signatures import Signer
 from overfly.runtime.etcd.lineage import Mark
 from overfly.runtime.etcd.witnesses import Witnesses
 from tests.known_issues.marks import known_issue, promised
 from tests.runtime.test_new_token import witnesses_of
+from tests.simulation.test_signatures import satellite_host, sent_at
 
 
 @known_issue("a site of a cluster knows the key under which it last served until it starts once more")
@@ -38,11 +38,8 @@ def test_a_new_client_with_only_a_url_gives_a_stranger_no_token(monkeypatch: pyt
         assert "the-token" not in stranger.call_args.args[0].headers["Authorization"]
 
 
-@known_issue("a bundle is dated by its sender's clock, and a restart by its reader's")
-def test_no_control_bundle_is_taken_twice_from_a_clock_that_is_further_ahead_than_a_restart_takes() -> None:
-    ground = Signer(Mock(signing_key=b"key", now=lambda: 2.0, witness=Mock(sealed=b"")), on_ground=True)
-    bundle, host = ground.sign("a", EndJobs(())), Mock(signing_key=satellite_key(b"key", "a"), now=float)
-    assert Signer(host, on_ground=False).open_telecommand(bundle)
-    host.now = lambda: 1.0
+@known_issue("a satellite without its disk cannot tell a replay from a command that was on its way")
+def test_no_control_bundle_is_taken_twice_by_a_satellite_that_has_lost_its_disk() -> None:
+    assert Signer(satellite_host(), on_ground=False).open_telecommand(bundle := sent_at(0.0))
     with promised():
-        assert Signer(host, on_ground=False).open_telecommand(bundle) is None
+        assert Signer(satellite_host(), on_ground=False).open_telecommand(bundle) is None

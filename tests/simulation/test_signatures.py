@@ -20,6 +20,7 @@ from overfly.model.messages import (
     Telemetry,
     encode,
 )
+from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.machine import Machine
 from overfly.simulation.radios import Radios
 from tests.fleets import small
@@ -29,9 +30,10 @@ from tests.swarm.trial import Event
 GROUND_KEY = bytes(range(32))
 
 
-def test_a_forged_control_bundle_is_rejected_a_replayed_one_is_counted_and_the_job_goes_on(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
+@pytest.fixture
+def control_bundles(monkeypatch: pytest.MonkeyPatch) -> list[ControlBundle]:
+    """Give the nodes keys, and collect every control bundle that crosses a link."""
+
     def signing_key(machine: Machine) -> bytes:
         return GROUND_KEY if small().is_station(machine.name) else satellite_key(GROUND_KEY, machine.name)
 
@@ -48,6 +50,12 @@ def test_a_forged_control_bundle_is_rejected_a_replayed_one_is_counted_and_the_j
         Machine, "maker_keys", property(lambda m: Warrantor(b"", GROUND_KEY).keys_for(m.name))
     )
     monkeypatch.setattr(Radios, "transmit", overhear)
+    return control_bundles
+
+
+def test_a_forged_control_bundle_is_rejected_a_replayed_one_is_counted_and_the_job_goes_on(
+    tmp_path: Path, control_bundles: list[ControlBundle]
+) -> None:
     stage = Stage(tmp_path, chain())
     victim = stage.until("captured")["node"]
     machines = stage.world.machines
@@ -119,7 +127,7 @@ def test_a_control_bundle_that_nests_without_end_is_rejected(tmp_path: Path) -> 
 def test_a_satellite_obeys_no_ground_control_of_another_protocol(monkeypatch: pytest.MonkeyPatch) -> None:
     key, order = satellite_key(GROUND_KEY, "a"), EndJobs(())
     ground = Signer(Mock(signing_key=GROUND_KEY, now=float, witness=Mock(sealed=b"")), on_ground=True)
-    satellite = Signer(host := Mock(signing_key=key, now=float), on_ground=False)
+    satellite = Signer(host := Mock(signing_key=key, now=float, disk=MemoryDisk()), on_ground=False)
     with monkeypatch.context() as earlier:
         earlier.setattr(codec, "PROTOCOL", 1)
         old = ground.sign("a", order)
@@ -134,19 +142,62 @@ def test_a_satellite_obeys_no_ground_control_of_another_protocol(monkeypatch: py
 def test_a_satellite_takes_no_control_bundle_twice(is_triggered: bool) -> None:
     ground = Signer(Mock(signing_key=GROUND_KEY, now=float, witness=Mock(sealed=b"")), on_ground=True)
     bundle = ground.sign("a", order := EndJobs(()))
-    host = Mock(signing_key=satellite_key(GROUND_KEY, "a"), now=float)
+    host = Mock(signing_key=satellite_key(GROUND_KEY, "a"), now=float, disk=MemoryDisk())
     satellite = Signer(host, on_ground=False)
     assert satellite.open_telecommand(bundle) == order
     host.now = lambda: 3600
     if is_triggered:
+        host.disk = host.disk.after_crash()
         satellite = Signer(host, on_ground=False)  # It has restarted.
     assert satellite.open_telecommand(bundle) is None
 
 
-def test_a_new_leader_takes_only_the_telemetry_that_no_earlier_one_can_have_had() -> None:
-    clock = Mock(return_value=10.0)
-    host = Mock(signing_key=satellite_key(GROUND_KEY, "a"), now=clock, witness=Mock(sealed=b""))
-    satellite, telemetry = Signer(host, on_ground=False), Telemetry("a", 0, 0, (), ())
-    before, clock.return_value = satellite.sign("a", telemetry), 20.0
-    leader = Signer(Mock(signing_key=GROUND_KEY, now=clock), on_ground=True)
-    assert [leader.open_telemetry(it) for it in (before, satellite.sign("a", telemetry))] == [None, telemetry]
+def sent_at(time_s: float) -> bytes:
+    ground = Mock(signing_key=GROUND_KEY, now=lambda: time_s, witness=Mock(sealed=b""))
+    return Signer(ground, on_ground=True).sign("a", EndJobs(()))
+
+
+def satellite_host() -> Mock:
+    return Mock(signing_key=satellite_key(GROUND_KEY, "a"), now=float, disk=MemoryDisk())
+
+
+def test_no_control_bundle_is_taken_twice_from_a_clock_that_is_further_ahead_than_a_restart_takes() -> None:
+    bundle, host = sent_at(2.0), satellite_host()
+    assert Signer(host, on_ground=False).open_telecommand(bundle)
+    host.now, host.disk = lambda: 1.0, host.disk.after_crash()
+    assert Signer(host, on_ground=False).open_telecommand(bundle) is None
+
+
+def test_a_command_that_is_on_its_way_through_a_restart_is_obeyed() -> None:
+    (host := satellite_host()).now = lambda: 60.0
+    assert Signer(host, on_ground=False).open_telecommand(sent_at(0.0))
+
+
+def test_a_bundle_is_forgotten_once_it_is_old_by_the_clocks_of_both_ends() -> None:
+    satellite = Signer(host := satellite_host(), on_ground=False)
+    assert satellite.open_telecommand(sent_at(0.0))
+    host.now = lambda: LIFETIME_S + 5.0
+    assert satellite.open_telecommand(sent_at(10.0))
+    host.now = lambda: 20.0
+    assert Signer(host, on_ground=False).open_telecommand(sent_at(0.0)) is None
+    host.now = lambda: 2.0 * LIFETIME_S
+    assert satellite.open_telecommand(sent_at(host.now()))
+    assert len(list(host.disk.labels("accepted"))) == 1
+
+
+def test_a_new_leader_takes_only_the_telemetry_that_no_earlier_one_has_had(
+    tmp_path: Path, control_bundles: list[ControlBundle]
+) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until("delivered")
+    stage.run(1800)
+    read = next(bundle for bundle in control_bundles if bundle.destination == GROUND)
+    signer = Signer(stage.world.machines[read.source], on_ground=False)
+    on_its_way = signer.sign(read.source, Telemetry(read.source, 0, stage.now_s, (), ()))
+    stage.strike("reboot", stage.leader(), for_s=3600)
+    stage.run(900)
+    assert len(stage.all("elected")) == 2
+    for body, duplicates in ((on_its_way, 0), (read.body, 1)):
+        stage.ground_control.handle(Downlinked(body))
+        assert len(stage.all("duplicate_control_bundles", node=stage.leader())) == duplicates
+    assert not stage.all("rejected")

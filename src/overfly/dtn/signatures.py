@@ -3,8 +3,8 @@
 A signature is an HMAC-SHA256 (RFC 2104) of the body, the satellite's name, the direction and the time. It covers
 the protocol too, so no release obeys one that it cannot follow. Each satellite has its own key, which the control
 sites derive from theirs. A receiver remembers each signature until it expires, and so accepts a control bundle only
-once. A satellite that has restarted, or a new leader, cannot know which were accepted before: a disk may be old. So it
-accepts none that was sent before it began. To the sender that is a lost message.
+once. A satellite has it on its disk before it obeys, and a leader hands down what it has read
+(`sequencer/read_telemetry.py`). A reader that has lost that memory cannot tell a replay from a late bundle.
 
 A sender that is not sure that a bundle has crossed sends it again, so genuine bundles do arrive twice. A replay
 looks the same, and has no more effect. Neither is logged as a rejection: both are counted in an event of their own.
@@ -12,7 +12,6 @@ looks the same, and has no more effect. Neither is logged as a rejection: both a
 A simulation has no keys, and its bodies travel unsigned.
 """
 
-import heapq
 import hmac
 import math
 import zlib
@@ -23,6 +22,7 @@ from typing import Annotated, TypeVar
 
 from msgspec import Meta
 
+from overfly.dtn.accepted import AcceptedBundles
 from overfly.model import codec
 from overfly.model.codec import Extensible
 from overfly.model.decoding import UNDECODABLE
@@ -79,9 +79,7 @@ class _Rejected(Exception):
 class Signer:
     def __init__(self, host: Host, *, on_ground: bool) -> None:
         self._host, self._on_ground = host, on_ground
-        self._serial, self._began_s = count(), host.now()
-        self._seen: set[bytes] = set()
-        self._expiries: list[tuple[float, bytes]] = []
+        self._serial, self._accepted = count(), AcceptedBundles(None if on_ground else host.disk)
         self._duplicates = 0
         self._counted_s = -math.inf
         self.sent_s = -math.inf
@@ -126,8 +124,6 @@ class Signer:
 
     def _verify(self, key: bytes, data: bytes) -> Signed | None:
         tag, content, now_s = data[:_TAG_BYTES], data[_TAG_BYTES:], self._host.now()
-        while self._expiries and self._expiries[0][0] < now_s:
-            self._seen.remove(heapq.heappop(self._expiries)[1])
         signed = codec.decode_bare(content, Signed)
         genuine = hmac.compare_digest(tag, self._tag(key, signed, content))
         if not genuine or signed.from_ground == self._on_ground:
@@ -137,15 +133,14 @@ class Signer:
             raise _Rejected(f"{sender}: {codec.OTHER_PROTOCOL}")
         if not abs(now_s - signed.sent_s) <= LIFETIME_S:
             raise _Rejected("it is too old")
-        self._began_s = min(self._began_s, now_s)  # A clock that was ahead may have been put right.
-        if tag in self._seen or signed.sent_s < self._began_s:
-            self._count_duplicate()
+        if tag.hex() in self._accepted:
+            self.count_duplicate()
             return None
-        self._seen.add(tag)
-        heapq.heappush(self._expiries, (signed.sent_s + LIFETIME_S, tag))
+        # Either clock may be ahead, and be put right later. So a bundle is forgotten only once it is old by both.
+        self._accepted.add(tag.hex(), signed.sent_s, min(now_s, signed.sent_s) - LIFETIME_S)
         return signed
 
-    def _count_duplicate(self) -> None:
+    def count_duplicate(self) -> None:
         self._duplicates += 1
         if self._host.now() >= self._counted_s + DUPLICATES_EVERY_S:
             self._host.log("duplicate_control_bundles", count=self._duplicates)

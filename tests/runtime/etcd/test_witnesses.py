@@ -84,7 +84,9 @@ def test_a_satellite_answers_sites_on_old_disks_with_what_they_told_it_before(tm
     def signer(witness: Witness | SatelliteWitness) -> Signer:
         on_ground = isinstance(witness, Witness)
         key = b"ground" if on_ground else satellite_key(b"ground", "a-001")
-        return Signer(SimpleNamespace(signing_key=key, witness=witness, now=lambda: 0.0), on_ground=on_ground)
+        return Signer(
+            SimpleNamespace(signing_key=key, witness=witness, now=lambda: 0.0, disk=None), on_ground=on_ground
+        )
 
     for mark in (Mark(7, 60), Mark(8, 50)):
         station = Witness(tmp_path / "erased", ["site"])

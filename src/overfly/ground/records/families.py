@@ -52,6 +52,7 @@ _PLANS = schema.LIVE, schema.UNLOGGED, schema.VACATING, schema.LOAN, schema.FLIG
 _UPKEEP = (
     schema.LEARNED,
     schema.HEARINGS,
+    schema.READ_TELEMETRY,
     schema.SEATS,
     schema.BATCH,
     schema.TAKEN_IN,

@@ -9,6 +9,7 @@
     learned      how steps, links and deliveries have been seen to perform: see `sequencer/learning.py`.
     flight       what the batteries and cameras have done for plans that are gone: see `resources/flight.py`.
     hearings     when the latest leaders began to listen for overdue jobs' products: see `sequencer/hearings.py`.
+    read-telemetry/NODE how far leaders have read a satellite's telemetry: see `sequencer/read_telemetry.py`.
     seats        where the shards of a term run: see `sequencer/seats.py`.
     batch        nothing. Its revision is that of the leader's latest batch of writes: see `writer.py`.
     job.archive  the head: the era of the records, how many segments the archive has, and what has expired.
@@ -57,6 +58,7 @@ LOAN = "loan/"
 LEARNED = "learned"
 FLIGHT = "flight"
 HEARINGS = "hearings"
+READ_TELEMETRY = "read-telemetry/"
 SEATS = "seats"
 BATCH = "batch"
 TAKEN_IN = "taken-in/"

@@ -66,6 +66,7 @@ class FencedWriter:
         self._writing = False
         self._deposed = False
         self._last_batch: dict[str, int] = {}
+        self._for_next_batch: dict[str, bytes] = {}
         self._trail_counts = dict.fromkeys(TOPICS, 0)
         self.legacy: Callable[[], dict[str, bytes]] = dict
         """Returns the entries that keep what outlasts a plan. They are written with each plan's end or replacement."""
@@ -153,13 +154,23 @@ class FencedWriter:
         """
         await self._commit(put, delete, {})
 
+    def add_to_next_batch(self, key: str, value: bytes) -> None:
+        """Have a small entry written no later than any write in order that is asked for from now on."""
+        self._for_next_batch[key] = value
+
+    async def flush(self) -> None:
+        """Write what waits for the next batch, if anything does."""
+        if self._for_next_batch:
+            await self._write(_Write({}))
+
     def _entry(self, act: Act) -> dict[str, bytes]:
         self._trail_counts[act.topic] += 1
         return records_of([act.numbered(self._trail_counts[act.topic])])
 
     def _write(self, write: _Write) -> Future[None]:
         written: Future[None] = Future()
-        self._queue.append((write, written))
+        self._queue.append((write._replace(put=write.put | self._for_next_batch), written))
+        self._for_next_batch = {}
         if not self._writing:
             spawn(self._drain())
         return written

@@ -44,6 +44,7 @@ from overfly.ground.sequencer.outlet import Outlet
 from overfly.ground.sequencer.overstays import Overstays
 from overfly.ground.sequencer.pass_schedule import PassSchedule
 from overfly.ground.sequencer.planner_queue import PlannerQueue
+from overfly.ground.sequencer.read_telemetry import ReadTelemetry
 from overfly.ground.sequencer.repairs import Repairs
 from overfly.ground.sequencer.reports import JobReports
 from overfly.ground.sequencer.savings import Savings
@@ -116,6 +117,7 @@ class Sequencer:
         seats = Seats(state, shards, host.records, writer)
         self.succession = Succession(host, state, shards, seats, jobs, self.admissions)
         self._hearings = Hearings(state, writer)
+        self._read_telemetry = ReadTelemetry(host, self.term, writer)
         herald = Herald(host, state, uplinks, tell)
         self._versions = Versions(
             host, state, writer, herald, Draining(state, uplinks, jobs.saved), jobs.saved, committer.ledger
@@ -131,6 +133,7 @@ class Sequencer:
             incidents,
             self.learning,
             self._hearings,
+            self._read_telemetry,
             passes,
             vacating,
             herald,
@@ -193,6 +196,7 @@ class Sequencer:
         self._admin.recover(pause, backed_up)
         self._hearings.recover(hearings)
         self.writer.continue_trail(counts)
+        await self._read_telemetry.recover()
         await self._savings.recover()
         await self._denying.recover()
         await self._forecasts.recover()

@@ -17,6 +17,7 @@ from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.learning import Learning
 from overfly.ground.sequencer.live_jobs import SavedJob
 from overfly.ground.sequencer.pass_schedule import PassSchedule
+from overfly.ground.sequencer.read_telemetry import ReadTelemetry
 from overfly.ground.sequencer.reports import JobReports
 from overfly.ground.sequencer.shards import Shards
 from overfly.ground.sequencer.vacating import Vacating
@@ -49,6 +50,7 @@ class FleetWatch:
     _incidents: IncidentLog
     _learning: Learning
     _hearings: Hearings
+    _read: ReadTelemetry
     _passes: PassSchedule
     _vacating: Vacating
     _herald: Herald
@@ -79,7 +81,7 @@ class FleetWatch:
                     self._node_changed(message.station)
 
     def _read_telemetry(self, body: bytes) -> Telemetry | None:
-        """Return a satellite's telemetry, or None unless it is signed and can be true."""
+        """Return a satellite's telemetry, or None unless it is signed, is new and can be true."""
         if (telemetry := self._uplinks.signer.open_telemetry(body)) is not None:
             try:
                 require(not self._state.fleet.has_retired(telemetry.node, self._host.now()), "it has retired")
@@ -87,6 +89,10 @@ class FleetWatch:
             except Implausible as error:
                 self._host.reject("control_bundle", telemetry.node, str(error))
                 return None
+            if self._read.was_read_in_an_earlier_term(telemetry):
+                self._uplinks.signer.count_duplicate()
+                return None
+            self._read.note(telemetry)
         return telemetry
 
     def _take_telemetry(self, telemetry: Telemetry) -> None:

@@ -1,6 +1,8 @@
 """Whoever takes a stopped fleet's port gets nothing of use from a client that has only the URL."""
 
 import asyncio
+import hashlib
+from unittest.mock import AsyncMock, Mock
 
 import httpx
 import pytest
@@ -10,17 +12,20 @@ from starlette.types import Receive, Scope, Send
 from overfly.api.access import token_in
 from overfly.api.sessions import with_sessions
 from overfly.client.connection import Connection
-from overfly.model.errors import InputError
-from overfly.model.sessions import RUN
+from overfly.model.errors import InputError, NoAnswer, Unavailable
+from overfly.model.sessions import RUN, Session, name_of_run
 
 URL, TOKEN = "http://127.0.0.1:1", "the-token"
+HASH_OF = AsyncMock(return_value=hashlib.sha256(TOKEN.encode()).digest())
 
 
-def answer_of(run: bytes, request: httpx.Request, url: str = URL) -> httpx.Response:
+def answer_of(
+    run: bytes, request: httpx.Request, *former_ports: int, fleet: bytes = b"lasting"
+) -> httpx.Response:
     async def front(scope: Scope, receive: Receive, send: Send) -> None:
         await Response(status_code=200 if token_in(scope) == TOKEN.encode() else 401)(scope, receive, send)
 
-    site = httpx.ASGITransport(with_sessions(front, b"lasting", run, [url]))
+    site = httpx.ASGITransport(with_sessions(front, name_of_run(fleet, run), former_ports, HASH_OF))
     answer = asyncio.run(site.handle_async_request(request))
     return httpx.Response(answer.status_code, headers=answer.headers)
 
@@ -39,4 +44,59 @@ def test_a_client_outlasts_a_restart_and_tells_a_stranger_nothing(monkeypatch: p
         client._call("GET", "/v1/fleet")
     assert overheard and not any(TOKEN in it.headers["Authorization"] for it in overheard)
     assert {answer_of(b"third", it).status_code for it in overheard} == {401}
-    assert RUN not in answer_of(b"third", overheard[0], "http://127.0.0.1:2").headers
+    assert RUN not in answer_of(b"third", overheard[0], 1).headers
+
+
+def test_a_new_client_with_only_a_url_gives_a_stranger_no_token(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(
+        httpx.HTTPTransport, "handle_request", stranger := Mock(return_value=httpx.Response(200))
+    )
+    Connection([URL], TOKEN)._call("GET", "/v1/fleet")
+    assert TOKEN not in stranger.call_args.args[0].headers["Authorization"]
+    assert answer_of(b"next", stranger.call_args.args[0]).status_code == 401
+
+
+def test_a_client_outlasts_a_move_of_one_port_whose_new_owner_can_pass_nothing_on(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    def after_the_move(_: object, request: httpx.Request) -> httpx.Response:
+        answer = answer_of(b"second", request, 1)
+        if request.url.port == 1:
+            passed_on.append(answer.status_code)
+            answer.headers[RUN] = name_of_run(b"lasting", b"second")  # Anybody can ask for this.
+        return answer
+
+    client, passed_on = Connection([URL, "http://127.0.0.1:2"], TOKEN, retry_for_s=0), list[int]()
+    for fleet in (lambda _, it: answer_of(b"first", it), after_the_move):
+        monkeypatch.setattr(httpx.HTTPTransport, "handle_request", fleet)
+        assert client._call("GET", "/v1/fleet").status_code == 200
+    assert passed_on == [503, 503]
+
+
+def test_a_session_cannot_be_made_out_to_another_port_or_run() -> None:
+    def code_for(session: Session) -> int:
+        request = httpx.Request("GET", URL, headers={"Authorization": f"Bearer {session}"})
+        return answer_of(b"second", request, 1).status_code
+
+    first, second = (name_of_run(b"lasting", run) for run in (b"first", b"second"))
+    assert code_for(Session.of(TOKEN.encode(), second, "2")) == 200
+    assert code_for(Session.of(TOKEN.encode(), second, "1")._replace(port="2")) == 401
+    assert code_for(Session.of(TOKEN.encode(), first, "2")._replace(run=second)) == 401
+
+
+def test_a_client_does_not_follow_its_url_to_a_restored_fleet(monkeypatch: pytest.MonkeyPatch) -> None:
+    client = Connection([URL], TOKEN, retry_for_s=0)
+    monkeypatch.setattr(httpx.HTTPTransport, "handle_request", lambda _, it: answer_of(b"1", it))
+    client._call("GET", "/v1/fleet")
+    monkeypatch.setattr(
+        httpx.HTTPTransport, "handle_request", lambda _, it: answer_of(b"2", it, fleet=b"new")
+    )
+    with pytest.raises(InputError, match="another fleet"):
+        client._call("GET", "/v1/fleet")
+
+
+def test_a_site_that_cannot_read_the_tokens_calls_no_session_invalid(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(HASH_OF, "side_effect", Unavailable(""))
+    monkeypatch.setattr(httpx.HTTPTransport, "handle_request", lambda _, it: answer_of(b"first", it))
+    with pytest.raises(NoAnswer):
+        Connection([URL], TOKEN, retry_for_s=0)._call("GET", "/v1/fleet")

@@ -6,6 +6,7 @@ import shutil
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -15,6 +16,8 @@ from overfly.client import Client
 from overfly.model.errors import InputError, NoAnswer
 from overfly.model.variation import EXACT, Variation
 from overfly.runtime.cluster.credentials import HostBundle
+from overfly.runtime.etcd.lineage import Mark
+from overfly.runtime.etcd.witnesses import SatelliteWitness, Witnesses, marking_key
 from overfly.security.tokens import new_token
 from overfly.workloads.faults import Fault, write_faults
 from overfly.workloads.generate import make_workload
@@ -132,6 +135,11 @@ def test_a_new_first_token_hides_no_old_disks_and_keeps_no_sound_ones_waiting(
 
     hosts.start(*NAMES)
     deliver_and_stop("early")
+    old = HostBundle.open(hosts.bundles)
+    forger = Witnesses(marking_key((hosts.bundles / "token").read_bytes().strip()), (), (), Mock())
+    for satellite in old.fleet.satellites:
+        [folder] = tmp_path.glob(f"h?/disks/nodes/{satellite.name}")
+        SatelliteWitness(folder).hear(satellite.name, forger.seal(Mark(1 << 60, 1)))
     run_with_a_new_token("after a new token")
     sites = [
         path

@@ -25,6 +25,7 @@ from overfly.model.fleet_file import load_fleet
 from overfly.model.job import UNDER_WAY
 from overfly.model.listing import Query
 from overfly.model.principal import Principal
+from overfly.model.sessions import Session
 from overfly.runtime.clock import MissionClock
 from tests.cluster.fleets import (
     PATIENCE_WALL_S,
@@ -161,6 +162,11 @@ def test_its_token_goes_to_no_stranger_once_it_is_killed_and_can_be_replaced(tmp
             assert second.token != first.token and second.product("rotterdam")
             with Client(second.urls, ada, retry_for_s=PATIENCE_WALL_S) as other:
                 assert other.status("rotterdam").status == "delivered"
+            passed_on = Session.of(ada.encode(), "", str(addresses[0][1]))
+            answer = second.http.get(
+                second.urls[0] + "/v1/fleet", headers={"Authorization": f"Bearer {passed_on}"}
+            )
+            assert "has left the port" in answer.text
             old = {"Authorization": f"Bearer {first.token}"}
             assert {second.http.get(f"{url}/v1/fleet", headers=old).status_code for url in second.urls} == {
                 401

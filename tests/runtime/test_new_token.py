@@ -16,7 +16,7 @@ from overfly.model.bundles import Piece
 from overfly.model.plan import Output
 from overfly.model.ports import PIECES
 from overfly.runtime.durable import write_with_spare
-from overfly.runtime.etcd.lineage import Mark
+from overfly.runtime.etcd.lineage import Lineage, Mark
 from overfly.runtime.etcd.witnesses import SatelliteWitness, Witness, Witnesses
 from overfly.runtime.launch.up import STATE, prepare_restored, up
 from overfly.runtime.layout import Deployment
@@ -95,3 +95,15 @@ def test_what_the_disks_have_stays_good_and_nothing_can_be_added(
         assert [strays._is_seal_of(it.output.job, it.seal) for it in shown] == [True, False, False, True]
         heard = map(witnesses_of(new, site, monkeypatch).hear, marks)
         assert list(heard) == [Mark(0, 1), Mark(1, 1), Mark(2, 1), None]
+
+
+def test_a_clusters_old_token_makes_no_mark(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    def start(secret: bytes) -> Witnesses:
+        folders = Mock(node=lambda _: tmp_path)
+        return witnesses_of(Mock(secret=secret, endorsed=frozenset(), folders=folders), "site", monkeypatch)
+
+    genuine = (old := start(b"old")).seal(Mark(1, 1))
+    (new := start(b"new")).seal(Mark(2, 1))
+    new.has = lambda mark: not Lineage((Mark(1, 1),)).lacks(mark, Mark(2, 1))
+    assert new.hear(genuine)
+    assert new.hear(old.seal(Mark(1, 999))) is None

@@ -30,7 +30,7 @@ ON_TOKEN = "on token"
 
 _READS_BY_POST = ("/v1/quotes", "/v1/order-quotes", f"{CATALOGUE}/search")
 _HOW = "send the token from endpoints.json as 'Authorization: Bearer <token>'"
-_UNSURE = "this site cannot read the tokens just now; ask again, here or at another site"
+UNSURE = "this site cannot read the tokens just now; ask again, here or at another site"
 _HELD_UP = "this request was held up here for so long that it may have been given up; ask again"
 
 
@@ -100,7 +100,7 @@ async def _authenticate(
     try:
         scope["holder"] = await tokens.holder(token_in(scope), max_age_wall_s)
     except Unavailable:
-        return as_json(503, {"reason": _UNSURE})
+        return as_json(503, {"reason": UNSURE})
     if scope["holder"] is None:
         reject("api", (scope.get("client") or ("?",))[0], "no valid token")
         return no_valid_token()
@@ -156,7 +156,7 @@ def token_routes(tokens: Tokens) -> APIRouter:
     @routes.post("", status_code=201)
     async def add(request: Request) -> dict[str, str]:
         """Make a token. It is shown only this once."""
-        with as_http_errors(_UNSURE):
+        with as_http_errors(UNSURE):
             holder = _new_holder(await json_body(request), "token")
             token = await tokens.add(holder, *_terms_of(request))
             return {"name": holder.name, "role": holder.role, "token": token}
@@ -164,7 +164,7 @@ def token_routes(tokens: Tokens) -> APIRouter:
     @routes.post("/batch", status_code=201)
     async def add_all(request: Request) -> dict[str, str]:
         """Make many tokens. Either all are made or none, and the answer gives each under its holder's name."""
-        with as_http_errors(_UNSURE):
+        with as_http_errors(UNSURE):
             if not isinstance(asked := await json_body(request), list):
                 raise HTTPException(422, "tokens: give a list, with an object for each token")
             new = [_new_holder(one, f"tokens[{number}]") for number, one in enumerate(asked)]
@@ -174,20 +174,20 @@ def token_routes(tokens: Tokens) -> APIRouter:
     @routes.get("")
     async def holders() -> Response:
         """List who has a token, and with what quota."""
-        with as_http_errors(_UNSURE):
+        with as_http_errors(UNSURE):
             return with_version(as_json(200, await tokens.holders()), tokens.version)
 
     @routes.patch("/{name}/quota")
     async def change_quota(request: Request, name: str) -> Response:
         """Change an analyst's quota. A limit that is left out stays as it is."""
-        with as_http_errors(_UNSURE):
+        with as_http_errors(UNSURE):
             change = convert(await json_body(request), QuotaChange, "quota")
             return as_json(200, await tokens.change_quota(unquote(name), change, *_terms_of(request)))
 
     @routes.delete("/{name}")
     async def revoke(request: Request, name: str) -> dict[str, str]:
         """Revoke a token. The jobs that were submitted with it keep running."""
-        with as_http_errors(_UNSURE):
+        with as_http_errors(UNSURE):
             await tokens.revoke(unquote(name), *_terms_of(request))
         return {"name": unquote(name)}
 

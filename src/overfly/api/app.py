@@ -8,7 +8,7 @@ Authentication, rate limits and status reads run in a site's API process. The ro
 """
 
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 
 from fastapi import APIRouter, FastAPI, Request, Response
 from fastapi.exceptions import RequestValidationError
@@ -31,6 +31,7 @@ from overfly.api.pacing import with_pacing
 from overfly.api.products import product_routes
 from overfly.api.public import public_pages
 from overfly.api.replies import as_json
+from overfly.api.sessions import with_sessions
 from overfly.api.stapi import with_stapi
 from overfly.api.statuses import with_statuses
 from overfly.ground.service.jobs import JobService
@@ -49,13 +50,17 @@ def make_front(
     reject: Rejections,
     tell_witness: Callable[[], Awaitable[None]] | None = None,
     now: Callable[[], float] = time.monotonic,
+    *,
+    run: str = "",
+    former_ports: Iterable[int] = (),
 ) -> ASGIApp:
     """Return the application that the API process serves. `site` relays a request to the application of `make_api`."""
     changes = witnessed(site, tell_witness) if tell_witness else site
     paced = with_pacing(guard_again(_without_stray_input(changes), tokens, reject))
     limited = Batches(with_confirmations(with_limits(paced)), paced, now)
     public = with_links(public_pages(site), with_limits(site), tokens)
-    return with_haste_curbed(guard(with_statuses(limited, records, archived), public, tokens, reject))
+    front = with_haste_curbed(guard(with_statuses(limited, records, archived), public, tokens, reject))
+    return with_sessions(front, run, former_ports, tokens.hash_of)
 
 
 def _without_stray_input(site: ASGIApp) -> ASGIApp:

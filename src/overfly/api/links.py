@@ -27,7 +27,8 @@ from overfly.model.errors import Unavailable
 from overfly.model.fields import convert
 from overfly.model.link import Link, LinkRequest
 from overfly.model.principal import FIRST_OPERATOR, Principal
-from overfly.security.token_table import MARK_DIGITS, Token
+from overfly.model.sessions import MARK_DIGITS
+from overfly.security.token_table import Token
 from overfly.security.tokens import Revoked, Tokens
 
 PREFIX = "/links/"

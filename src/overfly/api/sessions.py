@@ -1,44 +1,54 @@
-"""Gives out sessions, and turns them back into tokens: see `model/sessions.py`. This runs in the API process."""
+"""Turns sessions back into tokens, and gives the console its own: see `model/sessions.py`.
 
-import hmac
-from collections.abc import Iterable
+This runs in the API process.
+"""
 
-from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.ciphers.aead import AESSIV
+from collections.abc import Awaitable, Callable, Iterable
+
 from starlette.datastructures import MutableHeaders
+from starlette.responses import Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from overfly.api.access import token_in
-from overfly.model.sessions import PREFIX, RUN, SESSION, session_of, ticket_in
+from overfly.api.access import UNSURE, token_in
+from overfly.api.replies import as_json
+from overfly.model.errors import Unavailable
+from overfly.model.sessions import RUN, SESSION, Session
+
+_OTHER_RUN = "this session is not for the present run of this fleet"
+_MOVED = "this fleet has left the port that was called; use the URLs in its endpoints.json"
 
 
-def with_sessions(front: ASGIApp, lasting_key: bytes, key_of_run: bytes, urls: Iterable[str]) -> ASGIApp:
-    """A ticket holds only while the fleet has all its `urls`, or a stranger at one could pass its client's calls on."""
-    cipher = AESSIV(hmac.digest(lasting_key, " ".join(sorted(urls)).encode(), "sha256"))
-    run = hmac.digest(key_of_run, b"the name of the run", "sha256").hex()
+def with_sessions(
+    front: ASGIApp, run: str, former_ports: Iterable[int], hash_of: Callable[[str], Awaitable[bytes | None]]
+) -> ASGIApp:
+    """`hash_of` finds a token's hash by its mark. A port that the fleet never had is that of the user's own proxy."""
+    left = set(map(str, former_ports))
 
-    def token_of(session: str) -> str:
+    async def redeem(session: Session, headers: MutableHeaders) -> Response | None:
+        """Put a genuine session's token in its place, or return why that cannot be tried. `front` refuses any other."""
+        if session.port in left:
+            return as_json(503, {"reason": _MOVED})
+        if session.run != run:
+            return as_json(401, {"reason": _OTHER_RUN}, {RUN: run, "WWW-Authenticate": "Bearer"})
         try:
-            return cipher.decrypt(bytes.fromhex(ticket_in(session)), None).decode()
-        except (ValueError, InvalidTag):
-            return ""
+            digest = await hash_of(session.mark)
+        except Unavailable:
+            return as_json(503, {"reason": UNSURE})
+        if digest and (token := session.token(digest)):
+            headers["authorization"] = f"Bearer {token.decode('latin-1')}"
+        return None
 
     async def route(scope: Scope, receive: Receive, send: Send) -> None:
-        headers, given, told = MutableHeaders(scope=scope), token_in(scope).decode("latin-1"), {}
-        if not given.startswith(PREFIX):
-            if given and SESSION in headers:
-                told[SESSION] = session_of(cipher.encrypt(given.encode(), None).hex(), given, run)
-        elif token := token_of(given):
-            if hmac.compare_digest(given.encode(), session_of(ticket_in(given), token, run).encode()):
-                headers["authorization"] = f"Bearer {token}"
-            else:
-                told[RUN] = run
-
-        async def tell(message: Message) -> None:
+        async def send_with_session(message: Message) -> None:
             if "status" in message:
-                MutableHeaders(scope=(message := {**message})).update(told)  # A page's own message is cached.
+                message = {**message}  # A page's own message is cached.
+                MutableHeaders(scope=message)[SESSION] = str(Session.of(given, run))
             await send(message)
 
-        await front(scope, receive, tell if told else send)
+        headers, given = MutableHeaders(scope=scope), token_in(scope)
+        if session := Session.parse(given.decode("latin-1")):
+            await (await redeem(session, headers) or front)(scope, receive, send)
+        else:
+            await front(scope, receive, send_with_session if given and SESSION in headers else send)
 
     return route

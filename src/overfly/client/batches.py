@@ -74,7 +74,8 @@ class BatchCalls(Connection):
         """Behind a load balancer, it can take several tries to reach the site that has asked."""
         for _ in range(MAX_QUESTIONS):
             self._require_held(self._urls[0])
-            if self._http.post(self._urls[0] + CONFIRMATIONS + question.confirm).status_code != 404:
+            request = self._http.build_request("POST", self._urls[0] + CONFIRMATIONS + question.confirm)
+            if self._send(request, None, stream=False).status_code != 404:
                 return
 
 

@@ -5,7 +5,6 @@ import random
 import ssl
 import time
 from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
-from functools import partial
 from os import PathLike
 from pathlib import Path
 from typing import NamedTuple, NoReturn, Self, TypeVar
@@ -30,7 +29,7 @@ from overfly.model.errors import (
     Refused,
 )
 from overfly.model.job import ErrorBody
-from overfly.model.sessions import PREFIX, RUN, SESSION, session_of, ticket_in
+from overfly.model.sessions import RUN, Session, are_of_one_fleet
 
 T = TypeVar("T")
 AnyPath = str | PathLike[str]
@@ -92,7 +91,7 @@ class Connection:
         self._urls = [url.rstrip("/") for url in urls]
         self._vouching: tuple[Path, ...] = ()
         """The files of which one must be locked, and name a URL, before the token is sent there: see `Endpoints`."""
-        self._token, self._ticket = token, ""
+        self._token, self._run = token, ""
         self._retry_for_s, self._timeout_s = retry_for_s, timeout_s
         try:
             trust = ssl.create_default_context(cafile=ca) if ca else True
@@ -100,9 +99,7 @@ class Connection:
             raise InputError(
                 f"{ca}: {getattr(error, 'strerror', error)}; copy the fleet's ca.pem there"
             ) from None
-        self._http = httpx.Client(
-            headers={"Authorization": f"Bearer {token}"}, timeout=timeout_s, verify=trust
-        )
+        self._http = httpx.Client(timeout=timeout_s, verify=trust)
 
     @classmethod
     def from_folder(cls, data: AnyPath, *, token: str | None = None, retry_for_s: float = 30) -> Self:
@@ -177,19 +174,26 @@ class Connection:
             )
 
     def _send(self, request: httpx.Request, confirms: Confirming | None, *, stream: bool) -> httpx.Response:
-        """Send a request. Unless a file vouches for the URLs, use a session as soon as the fleet gives one."""
-        send = partial(self._http.send, request, stream=stream, auth=confirms or httpx.USE_CLIENT_DEFAULT)
-        if asks := not (self._vouching or self._ticket):
-            request.headers[SESSION] = "ask"
+        """Send a request, and again if the site answers that its session must be for another run."""
+
+        def send() -> httpx.Response:
+            request.headers["Authorization"] = f"Bearer {self._credentials_for(request.url)}"
+            return self._http.send(request, stream=stream, auth=confirms or httpx.USE_CLIENT_DEFAULT)
+
         response = send()
-        if asks and (session := response.headers.get(SESSION)):
-            self._ticket, self._http.headers["Authorization"] = ticket_in(session), f"Bearer {session}"
-        elif run := response.headers.get(RUN):
+        run = response.headers.get(RUN, "")
+        # A restored fleet has the same tokens, and does not know which ports were the original's.
+        if run and run.isascii() and are_of_one_fleet(run, self._run or run):
             response.close()
-            session = session_of(self._ticket, self._token, run)
-            request.headers["Authorization"] = self._http.headers["Authorization"] = f"Bearer {session}"
+            self._run = run
             return send()
         return response
+
+    def _credentials_for(self, url: httpx.URL) -> str:
+        """Return the token if TLS or a file shows who listens at `url`, and otherwise a session."""
+        if self._vouching or url.scheme == "https":
+            return self._token
+        return str(Session.of(self._token.strip().encode(), self._run, str(url.port or "")))
 
     def _move_on(self) -> None:
         self._urls.append(self._urls.pop(0))
@@ -338,9 +342,9 @@ def _checked(response: httpx.Response) -> httpx.Response:
         return response
     complaint = _complaint(response)
     match response.status_code:
-        case 401 if PREFIX in response.request.headers.get("Authorization", ""):
+        case 401 if RUN in response.headers:
             raise InputError(
-                "the token's session was not accepted: the token has been revoked, or the fleet has restarted on "
+                "the token's session was not accepted: another fleet has this URL, and yours may be on "
                 "other ports; connect again, with the URLs and the token in its endpoints.json"
             )
         case 401:

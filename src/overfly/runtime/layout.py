@@ -156,7 +156,9 @@ class Deployment(Struct, frozen=True):
     owner: Owner | None = None
     """The cluster whose folders the control sites have. A fleet of `overfly up` has none."""
     session_key: bytes = b""
-    """The key of the tickets of sessions, which outlasts each run of `overfly up` and each first token."""
+    """What tells a client's sessions that a run is of the same fleet. It outlasts each first token."""
+    former_ports: frozenset[int] = frozenset()
+    """The ports at which earlier runs of `overfly up` served clients, and this one does not."""
     endorsed: frozenset[bytes] = frozenset()
     """As in `MakerKeys`."""
     fleet_id: str = ""

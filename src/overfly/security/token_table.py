@@ -20,10 +20,9 @@ from msgspec.structs import replace
 from overfly.model import codec
 from overfly.model.ports import Entry
 from overfly.model.principal import Principal, Quota
+from overfly.model.sessions import MARK_DIGITS
 
 KEY = "tokens"
-MARK_DIGITS = 16
-"""So much of a token's hash is its *mark*, which tells it from a later one of that name and gives nothing away."""
 
 
 class Token(codec.Message, frozen=True):

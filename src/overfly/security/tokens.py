@@ -36,6 +36,7 @@ from overfly.model.errors import InputError, NotFound, Refused, Unavailable
 from overfly.model.ports import Entry, Records
 from overfly.model.preconditions import Precondition, require, version_of
 from overfly.model.principal import DEFAULT_QUOTA, FIRST_OPERATOR, Principal, Quota, QuotaChange
+from overfly.model.sessions import MARK_DIGITS
 from overfly.model.trail import Act, FixedAction, TrailEntry, count_in, count_key, entry_key, records_of
 from overfly.security.token_table import KEY, ChangedQuota, Slot, Token, TokenTable
 
@@ -124,6 +125,14 @@ class Tokens:
         """As `holder`, for the SHA-256 of any token but the first."""
         await self._read(max_age_wall_s if self._table.find(digest) else 0.0)
         return self._table.find(digest)
+
+    async def hash_of(self, mark: str) -> bytes | None:
+        """Return the SHA-256 of the token that has this mark. That token may have been revoked by now."""
+        if (first := hashlib.sha256(self._initial_token).digest()).hex()[:MARK_DIGITS] == mark:
+            return first
+        if mark not in self._table.by_mark:
+            await self._read(0.0)
+        return token.digest if (token := self._table.by_mark.get(mark)) else None
 
     def derived_key(self, purpose: str) -> bytes:
         """Return a secret key that is the same at every site and across restarts, and that no analyst can know."""

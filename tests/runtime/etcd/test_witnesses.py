@@ -173,3 +173,25 @@ def test_a_mark_that_cannot_be_verified_shows_that_the_fleet_has_served(tmp_path
 
     asyncio.run(hear())
     assert witnesses.expect_a_mark and not witnesses.have_vouched
+
+
+@pytest.mark.parametrize(("revisions", "may_start"), [((60, 60, 99), True), ((60, 99, 99), False)])
+def test_marks_under_a_replaced_key_keep_sites_waiting_only_if_most_stations_have_them(
+    tmp_path: Path, revisions: tuple[int, ...], may_start: bool
+) -> None:
+    async def call(station: str) -> Streams:
+        ours, theirs = [await asyncio.open_connection(sock=end) for end in socket.socketpair()]
+        witness = Witness(tmp_path, ["site"])
+        witness.held = Witnesses(b"old", [], [], call).seal(Mark(7, revisions[int(station)]))
+        tasks.append(asyncio.create_task(witness.answer("site", theirs, lambda: False)))
+        return ours
+
+    async def ask_all() -> None:
+        tasks.append(asyncio.create_task(site.run(lambda: None)))
+        while site._unheard:
+            await asyncio.sleep(0.01)
+
+    site, tasks = Witnesses(b"new", "012", "012", call), list[asyncio.Task[None]]()
+    site.last_key, site.has = b"old", lambda mark: mark <= Mark(7, 60)
+    asyncio.run(ask_all())
+    assert (site.have_vouched, site.marks) == (may_start, {7: Mark(7, 60)})

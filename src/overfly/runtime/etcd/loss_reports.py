@@ -10,7 +10,7 @@ _WAYS_OUT = (
 
 def describe_loss(statuses: rules.Statuses, sites: int) -> tuple[list[str], str]:
     """Return the sites that are to blame, and the reason that the alarm and the 503 answers give."""
-    if not rules.is_lost(statuses, sites):
+    if not rules.is_lost(statuses, sites) and not all(status.doubted for status in statuses.values()):
         return sorted(statuses), (
             "all control sites have restarted, and no plain station answers that has kept its own disk, so nothing "
             "shows whether theirs are current. Clients get 503 until such a station is up. If none can be, and the "

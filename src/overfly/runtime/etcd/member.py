@@ -160,6 +160,7 @@ class Member:
         works = self._exchange.run(), paths, links, guard, self._live(), watch_sockets(self._sockets)
         self._tasks = [asyncio.create_task(work) for work in works]
         if self._witnesses is not None:
+            self._witnesses.has = self._has
             self._tasks.append(asyncio.create_task(self._witnesses.run(self._reached)))
         try:
             done, _ = await asyncio.wait(self._tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -235,20 +236,29 @@ class Member:
         self._weigh_marks()
         return {**self._exchange.statuses, self._me.name: self._status}
 
-    def _weigh_marks(self) -> None:
-        """Note the marks that this site's records lack, of all that it or another site has heard of (rule 10)."""
-        heard = set(self._witnesses.marks.values() if self._witnesses else ())
+    def _test_of_marks(self) -> Callable[[Mark], bool] | None:
+        """Return what tells whether this site's records lack a mark, or None while they have not been read."""
         if replica := self._incarnation and self._incarnation.replica:
             progress = replica.state.progress
             end = Mark(progress.generation, sys.maxsize)  # The rest of its own generation is on its way.
         elif self._on_disk is not None:
             progress, end = self._on_disk, self._on_disk.mark
         else:
+            return None
+        return lambda mark: progress.lineage.lacks(mark, end)
+
+    def _has(self, mark: Mark) -> bool:
+        return (lacks_mark := self._test_of_marks()) is not None and not lacks_mark(mark)
+
+    def _weigh_marks(self) -> None:
+        """Note the marks that this site's records lack, of all that it or another site has heard of (rule 10)."""
+        heard = set(self._witnesses.marks.values() if self._witnesses else ())
+        if (lacks_mark := self._test_of_marks()) is None:
             return
         heard.update(self._status.lacks, *(status.lacks for status in self._exchange.statuses.values()))
         # The highest of each generation is enough.
         highest = {mark.generation: mark for mark in sorted(heard)}
-        lacks = frozenset(mark for mark in highest.values() if progress.lineage.lacks(mark, end))
+        lacks = frozenset(filter(lacks_mark, highest.values()))
         self._status = replace(self._status, lacks=lacks)
         if witnesses := self._witnesses:
             self._status = replace(
@@ -256,6 +266,7 @@ class Member:
                 unwitnessed=witnesses.are_unheard and not self._has_served,
                 vouched_for=witnesses.have_vouched or self._has_served,
                 expects_a_mark=witnesses.expect_a_mark,
+                doubted=witnesses.have_doubts,
             )
         if lacks:
             self.replica = None

@@ -133,6 +133,8 @@ class MemberStatus(Extensible, frozen=True):
     """Whether it has served or seen a plain station's mark since it started, or the fleet has no plain station."""
     expects_a_mark: bool = False
     """As in `Witnesses.expect_a_mark`."""
+    doubted: bool = False
+    """As in `Witnesses.have_doubts`."""
 
 
 Statuses = Mapping[str, MemberStatus]

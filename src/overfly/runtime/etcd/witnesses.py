@@ -10,8 +10,12 @@ satellite has. The leader's station passes that on to the next site that asks.
 
 The sites seal each mark with a key that only they have. So a node that is damaged, old or dishonest can prove
 less than it was told, but never more. A plain station that shows no genuine mark vouches for nothing, until sites that
-serve have left it one. The key follows from the first token, so a site of a cluster also knows the key under which it
-last served. On one machine, the marks from before are endorsed instead: see `launch/endorsing.py`.
+serve have left it one.
+
+The key follows from the first token. When that is replaced on one machine, the marks from before are endorsed: see
+`launch/endorsing.py`. A site of a cluster knows the key under which it last served, but so does whoever has the old
+token. So a mark under that key vouches for records that have it, and proves nothing against those that do not. Such
+records are only *doubted*: starting sites wait if most plain stations doubt them, or none vouches for them.
 """
 
 import asyncio
@@ -152,6 +156,9 @@ class Witnesses:
         self._key, self.plain, self._call = key, frozenset[str](), call
         self.last_key: bytes | None = None
         """The key under which this site's disk last served, if it has."""
+        self.has: Callable[[Mark], bool] = lambda _: False
+        """Tells whether this site's records are known to have all commits up to a mark."""
+        self._doubters = set[str]()
         self.endorsed = frozenset[bytes]()
         self.marked = set[str]()
         """The plain stations that have been left a mark, as far as this site knows."""
@@ -196,21 +203,30 @@ class Witnesses:
     @property
     def have_vouched(self) -> bool:
         """Whether a plain station has shown a genuine mark since this site started, or the fleet has none."""
-        return self._has_seen_a_mark or not self.plain
+        do_most_doubt = 2 * len(self._doubters & self.plain) > len(self.plain)
+        return (self._has_seen_a_mark and not do_most_doubt) or not self.plain
+
+    @property
+    def have_doubts(self) -> bool:
+        """Whether a plain station has a mark under a replaced key, which this site's records fall short of."""
+        return not self._doubters.isdisjoint(self.plain)
 
     @property
     def are_in_touch(self) -> bool:
         """Whether any plain station answers."""
         return bool(self._held)
 
-    def hear(self, sealed: bytes) -> Mark | None:
-        """Take in a sealed mark, and return it if it is genuine."""
-        keys = filter(None, (self._key, self.last_key))
-        if not (any(is_sealed_with(key, sealed) for key in keys) or endorsement(sealed) in self.endorsed):
-            return None
+    def hear(self, sealed: bytes, *, is_from_a_site: bool = False) -> Mark | None:
+        """Take in a sealed mark, and return it if it is surely true."""
         mark = _mark_in(sealed)
+        is_genuine = is_sealed_with(self._key, sealed) or endorsement(sealed) in self.endorsed
+        if not (is_genuine or (self._is_under_last_key(sealed) and (is_from_a_site or self.has(mark)))):
+            return None
         self.marks[mark.generation] = max(mark, self.marks.get(mark.generation, mark))
         return mark
+
+    def _is_under_last_key(self, sealed: bytes) -> bool:
+        return self.last_key is not None and is_sealed_with(self.last_key, sealed)
 
     async def leave(self, mark: Mark) -> None:
         """Return once a plain station has `mark`, or none answers. One that lies can put that off for ever."""
@@ -265,7 +281,11 @@ class Witnesses:
         while True:
             self._due[station].clear()
             offer = _Swap(new=self.seal(mark) if (mark := reached()) else b"")
-            held = self.hear(sealed := await self._ask(channel, offer))
+            sealed = await self._ask(channel, offer)
+            held = self.hear(sealed, is_from_a_site=station not in self.plain)
+            self._doubters.discard(station)
+            if held is None and self._is_under_last_key(sealed):
+                self._doubters.add(station)
             self._unheard.discard(station)
             if sealed:
                 self.marked.add(station)

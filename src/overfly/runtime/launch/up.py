@@ -81,6 +81,7 @@ class _State(codec.Extensible, frozen=True):
     restored_s: float | None = None
     endorsed: frozenset[bytes] = frozenset()
     session_key: bytes = b""
+    former_ports: frozenset[int] = frozenset()
 
 
 def up(
@@ -128,6 +129,7 @@ def up(
             deployment = replace(
                 deployment,
                 session_key=session_key,
+                former_ports=(state.former_ports | _api_ports(state.layout)) - _api_ports(deployment.layout),
                 endorsed=endorsed,
                 fleet_id=fleet_id,
                 restored_s=state.restored_s,
@@ -177,6 +179,10 @@ def prepare_restored(fleet_path: Path, data: Path, from_s: float, fleet_id: str)
     mark_format(data)
     _folders(data).work.mkdir()
     return _folders(data)
+
+
+def _api_ports(layout: Layout) -> set[int]:
+    return {port for _, port in layout.addresses("api").values()}
 
 
 def _folders(data: Path) -> Folders:
@@ -257,6 +263,7 @@ def _save_state(
         deployment.restored_s,
         deployment.endorsed,
         deployment.session_key,
+        deployment.former_ports,
     )
     write_with_spare(data / STATE, msgspec.json.encode(replace(old or state, **codec.known_fields(state))))
 

@@ -22,13 +22,13 @@ from overfly.api.deliveries import Deliveries
 from overfly.api.desk import with_desk
 from overfly.api.latency import with_latency
 from overfly.api.loss import explaining_loss, naming_awaited, with_acceptance
-from overfly.api.sessions import with_sessions
 from overfly.ground.records.archive import count_in, record_in
 from overfly.ground.records.loss import Remains, records_after_loss, records_without_witness, remains_in
 from overfly.ground.records.schema import HEAD, Head, digest_key, head_of
 from overfly.model import codec
 from overfly.model.errors import Refused
 from overfly.model.job import JobRecord
+from overfly.model.sessions import name_of_run
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.etcd.copies import RECORDS_FOLDER
 from overfly.runtime.etcd.member import AfterLoss, Disputed, Member, Mended
@@ -100,13 +100,21 @@ async def run_api_process(
     )
     behind = with_acceptance(behind, member.loss, member.accept_loss, member.refusal)
     tokens, now = Tokens(records, deployment.token), partial(_now_s, deployment)
-    front = make_front(behind, records, archived, tokens, reject, member.tell_witness, now)
+    # A fleet with TLS takes sessions too, since a proxy may offer it to clients over plain HTTP.
+    run = name_of_run(deployment.session_key, deployment.loopback_key or deployment.secret)
+    front = make_front(
+        behind,
+        records,
+        archived,
+        tokens,
+        reject,
+        member.tell_witness,
+        now,
+        run=run,
+        former_ports=deployment.former_ports,
+    )
     front = naming_awaited(front, member.awaited_sites)
     front = explaining_loss(front, member.why_lost)
-    if deployment.loopback_key and deployment.session_key:
-        front = with_sessions(
-            front, deployment.session_key, deployment.loopback_key, deployment.urls().values()
-        )
     api = serve(front, listener, crash, identity if deployment.tls else None)
     try:
         await asyncio.gather(

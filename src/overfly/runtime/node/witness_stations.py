@@ -55,7 +55,7 @@ class WitnessStations:
         elif own_mark:
             witnesses.marked = set(witnesses.plain)
         witnesses.before_sealing = self._write_note
-        witnesses.hear(own_mark)
+        witnesses.hear(own_mark, is_from_a_site=True)
 
     async def follow_roster(self) -> None:
         while True:

@@ -1,8 +1,9 @@
 """A port takes its callers in good time, however long the turns of its loop are."""
 
 import asyncio
+import select
 import socket
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import pytest
 import uvloop
@@ -10,6 +11,8 @@ import uvloop
 from overfly.security import connections
 from overfly.security.connections import ConnectionLimit, accept_for_ever
 from tests.api.test_limits import until
+
+MEMBER = "127.0.0.3"
 
 
 def test_a_hundred_stations_that_call_a_new_leader_are_accepted_in_a_few_turns() -> None:
@@ -59,3 +62,46 @@ def test_an_address_gets_few_handshakes_unless_they_lead_to_credentials(
         for address in 40 * [stranger, member]:
             held.enter_context(socket.create_connection(listener.getsockname(), source_address=(address, 0)))
         uvloop.run(scenario(listener))
+
+
+def served_amid_strangers(monkeypatch: pytest.MonkeyPatch, *, has_called_before: bool) -> list[str]:
+    """Have `MEMBER` call three times in a flood from 60 addresses, and return who got a handshake in that flood."""
+    monkeypatch.setattr(connections, "HANDSHAKES_PER_S", 1e-4)
+    monkeypatch.setattr(connections, "HANDSHAKE_BURST", 2.25)
+    limit, served = ConnectionLimit(8), list[str]()
+
+    async def serve(connection: socket.socket, address: str) -> None:
+        with connection:
+            await asyncio.sleep(0)  # Others come during a handshake, and may push it out.
+            with suppress(BrokenPipeError):
+                connection.send(b"hello")
+                served.append(address)
+                if address == MEMBER:
+                    limit.discard(connection)
+
+    async def call_from(*addresses: str) -> None:
+        for address in addresses:
+            held.enter_context(socket.create_connection(listener.getsockname(), source_address=(address, 0)))
+        await until(lambda: not select.select([listener], [], [], 0)[0])
+        for _ in range(20):
+            await asyncio.sleep(0)
+
+    async def scenario() -> None:
+        accepting = asyncio.create_task(accept_for_ever(listener, limit, serve, is_tls=True))
+        await call_from(*[MEMBER] * has_called_before)
+        served.clear()
+        strangers = [f"127.0.1.{number}" for number in range(60)]
+        for stranger in strangers[:30]:
+            await call_from(stranger)
+        await call_from(*3 * [MEMBER], *strangers[30:])
+        accepting.cancel()
+
+    with ExitStack() as held:
+        listener = held.enter_context(socket.create_server(("127.0.0.1", 0), backlog=128))
+        uvloop.run(scenario())
+    return served
+
+
+def test_many_addresses_share_few_handshakes_and_keep_no_member_out(monkeypatch: pytest.MonkeyPatch) -> None:
+    served = served_amid_strangers(monkeypatch, has_called_before=True)
+    assert served.count(MEMBER) == 3 and len(served) <= 3 + 5

@@ -1,5 +1,6 @@
 """Authenticates requests by their bearer token, and serves the calls with which operators manage tokens."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
@@ -13,6 +14,7 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from overfly.aio.bridge import awaited
 from overfly.api.desk import CATALOGUE
+from overfly.api.fair_starts import FairStarts
 from overfly.api.preconditions import precondition_of, with_version
 from overfly.api.replies import as_http_errors, as_json, json_body
 from overfly.api.revocable import AnswerEnded, is_held, while_held
@@ -36,6 +38,7 @@ _HELD_UP = "this request was held up here for so long that it may have been give
 
 def guard(app: ASGIApp, public: ASGIApp, tokens: Tokens, reject: Rejections) -> ASGIApp:
     """Pass requests with a valid token to `app`, and those that need none to `public`."""
+    starts = FairStarts()
 
     async def guarded(scope: Scope, receive: Receive, send: Send) -> None:
         scope["path"], on_token = scope["raw_path"].decode("latin-1"), scope.pop(ON_TOKEN)
@@ -43,7 +46,8 @@ def guard(app: ASGIApp, public: ASGIApp, tokens: Tokens, reject: Rejections) -> 
             return await public({**scope, ON_TOKEN: on_token}, receive, send)
         if refusal := await _authenticate(scope, tokens, reject, FRESH_WALL_S):
             return await refusal(scope, receive, send)
-        on_token(scope["holder"].name)
+        on_token(name := scope["holder"].name)
+        asyncio.get_running_loop().call_soon(await starts.wait(name))
         if scope["holder"].is_read_only and scope["method"] != "GET":
             return await as_json(403, {"reason": "an observer's token may only read"})(scope, receive, send)
         send_on = while_held(partial(tokens.holder, token_in(scope)), send)

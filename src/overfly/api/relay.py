@@ -18,6 +18,7 @@ from typing import TypedDict
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from overfly.aio.rpc import Channel
+from overfly.api.fair_starts import FairStarts
 from overfly.api.replies import respond
 from overfly.api.tries import LEFT
 from overfly.api.waiting import HAS_LEFT, HEARS, IS_WAITING
@@ -27,6 +28,8 @@ from overfly.model.principal import Principal
 from overfly.model.timeouts import LEADER_WALL_S, POLL_WALL_S
 
 _DISCONNECT = "http.disconnect"
+_STARTED = "overfly.started"
+"""The type of the site's first message, which says that it has read the head of the request."""
 _END = "overfly.end"
 """The type of the message with which the site ends a response."""
 _IS_WAITING = "overfly.is_waiting"
@@ -61,13 +64,22 @@ class _Relayed(TypedDict, total=False):
     crowded_wall_s: float
     turned_away: list[int]
     queued_s: float
+    by_link: bool
 
 
 def relay_to(path: Path) -> ASGIApp:
     """Return the ASGI app with which the API process forwards each request to the site's Unix socket at `path`."""
+    starts = FairStarts()
 
-    async def relay(scope: Scope, receive: Receive, send: Send) -> None:
+    async def relay_in_turn(scope: Scope, receive: Receive, send: Send) -> None:
         scope["relayed_wall_s"] = time.monotonic()
+        note_start = await starts.wait(scope["holder"].name if "holder" in scope else "")
+        try:
+            await relay(scope, receive, send, note_start)
+        finally:
+            note_start()
+
+    async def relay(scope: Scope, receive: Receive, send: Send, note_start: Callable[[], None]) -> None:
         try:
             site = Channel[Message](await asyncio.open_unix_connection(path), _Relayed)
         except OSError:  # Too many connections are waiting for the site.
@@ -85,6 +97,8 @@ def relay_to(path: Path) -> ASGIApp:
 
         passing, watching = asyncio.create_task(pass_request()), ExitStack()
         try:
+            await site.receive()  # This is `_STARTED`, unless the site has died.
+            note_start()
             while (message := await site.receive()) and message["type"] == _IS_WAITING:
                 watching.close()
                 site.send({"type": _IS_WAITING, "is_waiting": await scope[IS_WAITING]()})
@@ -100,7 +114,7 @@ def relay_to(path: Path) -> ASGIApp:
             watching.close()
             site.close()
 
-    return relay
+    return relay_in_turn
 
 
 async def answer_relayed(
@@ -146,6 +160,7 @@ async def answer_relayed(
                 return
             listening = asyncio.create_task(listen())
             if (scope := await receive())["type"] != _DISCONNECT:
+                channel.send({"type": _STARTED})
                 # A request that the site has left unread for longer counts as given up, since its client's goodbye may
                 # be lost.
                 was_fresh = time.monotonic() - scope.get("relayed_wall_s", 0) <= LEADER_WALL_S

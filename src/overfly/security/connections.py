@@ -4,14 +4,15 @@ Refusing new connections at the limit would let anyone lock everybody out by hol
 always let in, and the caller with the most connections loses its oldest one.
 
 A TLS handshake takes milliseconds of the event loop, and anybody can ask for one. So each address has a pace of
-handshakes, and one that leads to valid credentials earns it two more.
+handshakes, and one that leads to valid credentials earns it two more. An address is *known* once one has. All other
+addresses share one more pace, and give way to the known ones at the limit.
 """
 
 import asyncio
 import resource
 import select
 import socket
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Collection, Coroutine, Iterable
 from contextlib import suppress
 from functools import lru_cache
 
@@ -20,6 +21,8 @@ from overfly.security.leaky_bucket import LeakyBucket
 
 HANDSHAKES_PER_S, HANDSHAKE_BURST = 30, 30
 """A whole burst may fall into one turn of the loop, which must stay far shorter than an election timeout."""
+_STRANGERS_RATES, _STRANGERS_BURSTS = 4, 2
+"""All addresses that are not known together get so many times what one address does."""
 _ADDRESSES = 4096
 _ACCEPTS_PER_TURN = 16
 """All stations call a new leader at once, just when the turns of its loop are longest."""
@@ -39,6 +42,13 @@ class ConnectionLimit:
         self._caller_of: dict[socket.socket, str] = {}
         self._connections_of: dict[str, dict[socket.socket, Callable[[bool], None]]] = {}
         """Each caller's connections, oldest first."""
+        self.known: dict[str, None] = {}
+        """The latest addresses that have shown credentials."""
+
+    def remember(self, address: str) -> None:
+        self.known[address] = self.known.pop(address, None)
+        if len(self.known) > _ADDRESSES:
+            del self.known[next(iter(self.known))]
 
     def add(
         self, connection: socket.socket, caller: str, on_gone: Callable[[bool], None] = lambda _: None
@@ -49,14 +59,19 @@ class ConnectionLimit:
         """
         self.discard(connection)
         if len(self._caller_of) >= self._limit:
-            connections = max(self._connections_of.values(), key=len)
-            oldest = next(iter(connections))
+            oldest = next(iter(max(self._those_who_give_way(), key=len)))
             self.discard(oldest, has_ended=True)
             # Whoever reads the socket then finds it ended, even in the middle of a handshake, and closes it.
             with suppress(OSError):
                 oldest.shutdown(socket.SHUT_RDWR)
         self._caller_of[connection] = caller
         self._connections_of.setdefault(caller, {})[connection] = on_gone
+
+    def _those_who_give_way(self) -> Iterable[Collection[socket.socket]]:
+        """Return the connections of each stranger, or of each caller if strangers have no more than half."""
+        every = self._connections_of
+        strangers = [its for caller, its in every.items() if caller not in self.known]
+        return strangers if 2 * sum(map(len, strangers)) > self._limit else every.values()
 
     def discard(self, connection: socket.socket, *, has_ended: bool = False) -> None:
         if (caller := self._caller_of.pop(connection, None)) is not None:
@@ -66,10 +81,11 @@ class ConnectionLimit:
 
 
 class _Handshakes:
-    """The turns of one address."""
+    """The turns of one address, or of all that are not known."""
 
-    def __init__(self) -> None:
-        self._pace, self._queue = LeakyBucket(HANDSHAKE_BURST / HANDSHAKES_PER_S), asyncio.Lock()
+    def __init__(self, rates: int = 1, bursts: int = 1) -> None:
+        self._cost_wall_s = 1 / (rates * HANDSHAKES_PER_S)
+        self._pace, self._queue = LeakyBucket(bursts * HANDSHAKE_BURST * self._cost_wall_s), asyncio.Lock()
 
     async def take_turn(self, connection: socket.socket) -> bool:
         """Return False for a caller that would wait and has hung up. A node that was paused finds many of those."""
@@ -80,11 +96,11 @@ class _Handshakes:
                 if hang_up.poll(0):
                     return False
                 await asyncio.sleep(wait_wall_s)
-            self._pace.charge(1 / HANDSHAKES_PER_S)
+            self._pace.charge(self._cost_wall_s)
             return True
 
     def reward(self) -> None:
-        self._pace.charge(-2 / HANDSHAKES_PER_S)
+        self._pace.charge(-2 * self._cost_wall_s)
 
 
 async def accept_for_ever(
@@ -104,18 +120,24 @@ async def accept_for_ever(
     listener.listen(socket.SOMAXCONN)
 
     handshakes_of = lru_cache(_ADDRESSES)(lambda _: _Handshakes())
+    strangers = _Handshakes(_STRANGERS_RATES, _STRANGERS_BURSTS)
 
     async def attend(connection: socket.socket, address: str) -> None:
         def on_gone(has_ended: bool) -> None:
             if not has_ended:
                 handshakes.reward()
+                unauthenticated.remember(address)
             elif waiting is not None:
                 waiting.cancel()
+
+        async def take_turns() -> bool:
+            has_turn = await handshakes.take_turn(connection)
+            return has_turn and (address in unauthenticated.known or await strangers.take_turn(connection))
 
         handshakes, waiting, is_let_in = handshakes_of(address), asyncio.current_task(), False
         unauthenticated.add(connection, address, on_gone)
         try:
-            is_let_in, waiting = not is_tls or await handshakes.take_turn(connection), None
+            is_let_in, waiting = not is_tls or await take_turns(), None
             if is_let_in:
                 await serve(connection, address)
         finally:

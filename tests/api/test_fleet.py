@@ -3,11 +3,13 @@
 import asyncio
 import json
 from collections.abc import Callable
+from unittest.mock import AsyncMock
 
 import pytest
 from fastapi import Response
 
 from overfly.api.fleet import fleet_routes
+from overfly.api.right_clock import BY_LINK, with_right_clock
 from tests.simulation.test_clocks import Skewed, stage
 
 __all__ = ["stage"]
@@ -34,3 +36,29 @@ def test_a_site_whose_clock_has_just_stepped_ahead_does_not_tell_that_time(
     for _ in range(40):
         assert answer().status_code == 503
         stage.run(0.1)
+
+
+@pytest.mark.parametrize("ahead_s", [12 * 3600, -100])
+def test_a_site_with_a_wrong_clock_dates_no_backup_change_or_link(
+    stage: Skewed, monkeypatch: pytest.MonkeyPatch, ahead_s: float
+) -> None:
+    def code_of(call: str, **more: bool) -> int:
+        method, path = call.split()
+        asyncio.run(
+            api({"type": "http", "method": method, "path": path, **more}, AsyncMock(), send := AsyncMock())
+        )
+        return send.call_args_list[0].args[0]["status"]
+
+    def codes() -> set[int]:
+        changes = "POST /v1/tokens", "DELETE /v1/tokens/ada", "PUT /v1/expiry", "DELETE /v1/jobs/k/product"
+        dated = map(code_of, ("GET /v1/backup", "POST /v1/jobs/k/links", *changes))
+        return {*dated, code_of("GET /v1/jobs/k/product", **{BY_LINK: True})}
+
+    monkeypatch.setattr(asyncio, "sleep", AsyncMock(side_effect=stage.run))
+    site = next(site for site in stage.world.fleet.sites if site != stage.leader())
+    api = with_right_clock(Response(), stage.world.machines[site].core.membership)
+    assert codes() == {200}
+    stage.clocks.ahead_s[site] = ahead_s
+    stage.run(0 if ahead_s > 0 else 30)
+    assert codes() == {503}
+    assert code_of("GET /v1/jobs/k/product") == code_of("GET /metrics") == 200

@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import hmac
+from unittest.mock import Mock
 
 import aiohttp
 import pytest
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 from starlette.responses import Response
 
 from overfly.api.links import Grant, path_of
+from overfly.api.right_clock import with_right_clock
 from overfly.model.backup import TokenHash
 from overfly.model.ports import Entry
 from overfly.model.principal import Principal
@@ -86,3 +88,14 @@ def test_only_a_valid_link_earns_its_address_more_handshakes(monkeypatch: pytest
             await asyncio.wait_for(codes(0), 1)
 
     with_site(scenario, identity_of("oregon"))
+
+
+def test_a_link_is_judged_only_by_a_clock_that_the_site_takes_to_be_right() -> None:
+    async def scenario(site: Site, session: aiohttp.ClientSession) -> None:
+        links = [site.url + path_of(Grant("k", "f00", "", until_s), site.tokens) for until_s in (1, 2**40)]
+        for is_wrong, codes in ((False, [403, 200]), (True, [503, 503])):
+            membership = Mock(has_just_woken=False, has_wrong_clock=is_wrong)
+            site.respond = with_right_clock(Response(headers={"ETag": '"f00"'}), membership)
+            assert [await code_of(session, link) for link in links] == codes
+
+    with_site(scenario)

@@ -2,10 +2,12 @@
 
 from functools import partial, partialmethod
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
 from overfly.ground.records.schema import JOB
+from overfly.model.messages import Poll
 from overfly.model.principal import FIRST_OPERATOR
 from tests.simulation.stage import chain
 from tests.simulation.test_quotas import Services, later, outcomes
@@ -105,3 +107,27 @@ def test_a_leader_whose_clock_has_jumped_ahead_writes_nothing(stage: Skewed) -> 
     assert not leader.term.is_open
     stage.run(20)
     assert stage.leader() != name and not stage.record("first").ended
+
+
+def test_a_leader_whose_clock_has_jumped_ahead_tells_no_satellite_that_time(
+    stage: Skewed, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The satellites of its own host have jumped too, and would take that for proof that their data has expired."""
+    name, uplinks = stage.leader(), stage.ground_control.sequencer.watch._uplinks
+    monkeypatch.setattr(uplinks, "tell", tell := Mock())
+    satellite, jumped_s = stage.world.fleet.satellites[0].name, stage.now_s + 12 * 3600
+    uplinks.send(satellite, Poll())
+    stage.clocks.ahead_s[name] = 12 * 3600
+    stage.world.machines[name].core.membership.stepped_s = lambda: jumped_s
+    uplinks.send(satellite, Poll())
+    assert tell.call_count == 1
+
+
+def test_nothing_expires_at_a_station_while_its_clock_is_far_ahead(stage: Skewed) -> None:
+    station = stage.world.fleet.stations[-1].name
+    store = stage.world.machines[station].core.store
+    assert store.expiry_clock() == pytest.approx(stage.now_s)
+    stage.clocks.ahead_s[station] = 12 * 3600
+    for _ in range(40):
+        assert store.expiry_clock() <= stage.now_s
+        stage.run(0.1)

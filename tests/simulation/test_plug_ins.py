@@ -303,3 +303,17 @@ def test_a_step_reads_an_input_that_has_grown_to_a_fifth_of_the_free_memory(
     stage.run(20_000)
     record = stage.record("a")
     assert record.status == "delivered", record.reason
+
+
+def test_a_clock_that_jumps_ahead_fails_no_running_plug_in(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage, plug_ins = beside_a_slow_plug_in(tmp_path, monkeypatch, mosaic, 3600)
+    machine = stage.world.machines[stage.until("failure", kind="overrun", work="plug_in")["node"]]
+    with monkeypatch.context() as jumped:
+        jumped.setattr(machine, "now", lambda: stage.now_s + 12 * 3600)
+        jumped.setattr(machine, "frozen_s", machine.frozen_s + 12 * 3600)  # So a real clock counts a jump.
+        machine.core._sweep(1)
+        jumped.setattr(machine, "now", lambda: stage.now_s + 12 * 3600 + 3000)
+        machine.core._sweep(1)
+    assert plug_ins.cancels == 0

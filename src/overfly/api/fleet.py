@@ -12,13 +12,13 @@ from starlette.exceptions import HTTPException
 from overfly.aio.bridge import awaited
 from overfly.api.access import OBSERVERS_TOO, holder_of
 from overfly.api.replies import as_json, respond, respond_with_json
+from overfly.api.right_clock import refusal_for_clock
 from overfly.contacts.plan import ContactPlan, ContactTable
 from overfly.ground.site import SiteCore
 from overfly.model.codec import decode_json
 from overfly.model.fleet import Fleet
 from overfly.model.overview import Overview
 from overfly.model.roster import without_leavers
-from overfly.model.timeouts import SAMPLE_WALL_S
 from overfly.orbits.doubts import doubts, out_of_orbit, out_of_reach
 from overfly.orbits.ephemeris import KNOT_S, Propagator
 from overfly.orders.resolution import resolutions_m
@@ -72,12 +72,7 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
     @routes.get("/clock")
     async def tell_time() -> Response:
         """Get the mission time and the speed of the clock. Any token may call this."""
-        # A step ahead looks like a pause, until heartbeats have shown how the clocks compare.
-        while site.membership.has_just_woken:
-            await asyncio.sleep(SAMPLE_WALL_S)
-        if site.membership.has_wrong_clock:
-            return as_json(503, {"reason": "this site's clock has been set back, or is wrong; ask another"})
-        return as_json(200, clock())
+        return await refusal_for_clock(site.membership) or as_json(200, clock())
 
     @routes.get("/overview", dependencies=[OBSERVERS_TOO])
     async def overview() -> Response:

@@ -19,6 +19,7 @@ from overfly.aio.bridge import awaited
 from overfly.api.access import ON_TOKEN, holder_of
 from overfly.api.replies import as_http_errors, as_json, json_body, key_in, respond, segment_of
 from overfly.api.revocable import AnswerEnded, FindHolder, while_held
+from overfly.api.right_clock import BY_LINK
 from overfly.ground.network.calls import UNSURE
 from overfly.ground.service.jobs import JobService
 from overfly.model.codec import Extensible, decode_json
@@ -32,6 +33,12 @@ from overfly.security.token_table import Token
 from overfly.security.tokens import Revoked, Tokens
 
 PREFIX = "/links/"
+_ASKS_THE_TIME = {
+    "method": "GET",
+    "path": "/v1/fleet/clock",
+    BY_LINK: True,
+    "holder": Principal("(expired links)", "observer"),
+}
 
 
 class Grant(Extensible, frozen=True):
@@ -96,6 +103,14 @@ def link_routes(service: JobService, tokens: Tokens) -> APIRouter:
 def with_links(public: ASGIApp, site: ASGIApp, tokens: Tokens) -> ASGIApp:
     """Pass a valid link to `site`, as its maker's request for the product. This runs in the API process."""
 
+    async def doubts_clock(scope: Scope, receive: Receive) -> bool:
+        async def note(message: Message) -> None:
+            codes.append(message.get("status"))
+
+        codes: list[int | None] = []
+        await site({**scope, **_ASKS_THE_TIME}, receive, note)
+        return 503 in codes
+
     async def route(scope: Scope, receive: Receive, send: Send) -> None:
         on_token = scope.pop(ON_TOKEN)
         if not scope["path"].startswith(PREFIX) or scope["method"] not in ("GET", "HEAD"):
@@ -130,13 +145,17 @@ def with_links(public: ASGIApp, site: ASGIApp, tokens: Tokens) -> ASGIApp:
                 raise AnswerEnded
 
         expired = as_json(403, {"reason": "this link has expired; ask for a new one"})
-        if maker is None or time.time() >= grant.until_unix_s:
+        if maker is None:
             return await expired(scope, receive, send)
+        if time.time() >= grant.until_unix_s:
+            return await (respond(UNSURE) if await doubts_clock(scope, receive) else expired)(
+                scope, receive, send
+            )
         on_token(
             f"{PREFIX}{maker.name}"
         )  # Counted apart, so that readers never close their maker's connections.
         as_asked = {"method": "GET", "path": f"/v1/jobs/{segment_of(grant.key)}/product", "holder": maker}
         with suppress(AnswerEnded):
-            await site({**scope, **as_asked}, receive, send_if_granted)
+            await site({**scope, **as_asked, BY_LINK: True}, receive, send_if_granted)
 
     return route

@@ -18,6 +18,7 @@ from overfly.model.bundles import Bundle, ControlBundle, DataBundle
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, Fleet
 from overfly.model.messages import MissedContact
+from overfly.model.overruns import log_overrun
 from overfly.model.ports import DAMAGE, Host
 
 
@@ -30,6 +31,7 @@ class Agent(CustodyOwner):
         self.boot_s = host.now()
         self.is_first_start = False
         """Whether this node's host has never run it before. Only the driver can know that."""
+        self._overran_s = -math.inf
         self.linked_s = -math.inf
         """When a contact last came up here."""
         self.almanac = contacts.almanac
@@ -49,6 +51,11 @@ class Agent(CustodyOwner):
         self.custody = Custody(host, fleet, self.links, self.store, self)
         address = GROUND if fleet.is_station(host.name) else host.name
         self.forwarder = Forwarder(host, self.links, address, self.read_control_bundle)
+
+    def note_overrun(self, lag_s: float, jobs: list[str]) -> None:
+        """Log that the event loop has run late, and remember it. Only the driver can tell that from a pause."""
+        self._overran_s = self.host.now()
+        log_overrun(self.host.log, self.host.name, lag_s, jobs)
 
     def start(self) -> None:
         """Load the store, and report any damage that the driver found on the disk."""

@@ -49,6 +49,7 @@ class StationCore(Agent):
     def __init__(self, host: StationHost, fleet: Fleet, contacts: ContactPlan) -> None:
         super().__init__(host, fleet, contacts)
         self.membership = Membership(host, fleet)
+        self.store.expiry_clock = self._sure_s
         self.calls = Calls(host, self.membership, self.tell)
         self.products = ProductStore(
             host, fleet, self.store, self.membership, self.calls, self.report_damage, self._report_holdings
@@ -81,6 +82,11 @@ class StationCore(Agent):
         super().start()
         self._passes.load()
         self._tick()
+
+    def _sure_s(self) -> float:
+        """Return the time that has surely come. A step ahead looks like a pause until the sites have been heard."""
+        is_in_doubt = self.membership.has_just_woken or self.membership.has_wrong_clock
+        return -math.inf if is_in_doubt else self.host.now()
 
     def load(self) -> None:
         super().load()

@@ -97,9 +97,16 @@ class CommandRouter:
 class Uplinks:
     """Signs telecommands, and hands each to the station at which its route begins."""
 
-    def __init__(self, host: SiteHost, router: CommandRouter, tell: Callable[[str, Message], None]) -> None:
+    def __init__(
+        self,
+        host: SiteHost,
+        router: CommandRouter,
+        tell: Callable[[str, Message], None],
+        has_stepped: Callable[[], bool],
+    ) -> None:
+        """Once the clock `has_stepped` in this term nothing is sent, since satellites trust a telecommand's time."""
         self.router, self.signer, self.tell = router, Signer(host, on_ground=True), tell
-        self._clock = host
+        self._clock, self._has_stepped = host, has_stepped
         self._ends_s: OrderedDict[tuple[str, str], float] = OrderedDict()
         """By satellite and job: when the latest word of the job's end is due there."""
 
@@ -122,6 +129,8 @@ class Uplinks:
 
         Return the route used, or None.
         """
+        if self._has_stepped():
+            return None
         way = way or self.router.route(satellite)
         if way and not way.route:
             self.tell(way.station, Order(telecommand))

@@ -355,6 +355,8 @@ class Telemetry(Message, frozen=True, tag=0):
     """The stamp of the satellite's almanac."""
     is_drained: bool = False
     """Whether the sender knows that it is leaving the fleet, and holds no job's data."""
+    lags: bool = False
+    """Whether the sender's host has lately been too slow for the clock."""
 
 
 COMPRESS_FROM_BYTES = 8000

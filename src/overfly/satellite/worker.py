@@ -518,6 +518,7 @@ class Worker(Agent):
             charge_wh=self._battery.charge_wh() if self._battery else None,
             lone=self._lone_pieces(),
             is_first_start=self.is_first_start,
+            lags=self.host.now() < self._overran_s + self.fleet.policy.stations.lag_memory_s,
         )
 
     def _report(self, job: str, *, overdue: bool) -> Report:
@@ -558,9 +559,10 @@ class Worker(Agent):
         A plug-in's own time limit is in wall time, so in a fast run the job could fail first, with a reason that does
         not mention the plug-in.
         """
+        sure_s = self.store.expiry_clock()
         for unit, execution in self._processors.overrunning():
             task = execution.task
-            if self.host.now() > max(self._last_useful_s(task.output.job), execution.end_s + MIN_OVERRUN_S):
+            if sure_s > max(self._last_useful_s(task.output.job), execution.end_s + MIN_OVERRUN_S):
                 unit.abandon(execution)
                 what = f"the step {task.op}" if task.op in BUILT_IN else f"the plug-in for {task.op}"
                 self.failed(task, f"{what} was still running hours after the deadline")

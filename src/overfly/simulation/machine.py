@@ -16,7 +16,7 @@ from overfly.model.almanac import Almanac
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
 from overfly.model.file_description import FileDescription, WorldDescription
-from overfly.model.overruns import OverrunReports, log_overrun, tolerance_s
+from overfly.model.overruns import OverrunReports, tolerance_s
 from overfly.model.ports import (
     STALE_S,
     Computer,
@@ -229,7 +229,7 @@ class Machine:
 
     @cached_property
     def _overruns(self) -> OverrunReports:
-        return OverrunReports(self.core.jobs, partial(log_overrun, self.log, self.name))
+        return OverrunReports(self.core.jobs, self.core.note_overrun)
 
     def _catch_up(self) -> None:
         while self._deferred and self.running and not self.is_busy:

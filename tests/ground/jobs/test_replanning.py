@@ -6,6 +6,7 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
+from overfly.ground.jobs import events
 from overfly.ground.jobs.actions import Log, RequestPlan, Terms
 from overfly.ground.jobs.events import NodeChanged, OutageAnnounced, Started
 from overfly.model.history import Revision
@@ -370,3 +371,17 @@ def test_a_repair_keeps_off_the_links_that_lone_pieces_wait_for_unless_there_is_
     assert OTHER in job.controller.plan_request(job.actions[-1], from_s=155).avoid
     assert job.planned(NO_ROOM) == ["plan plan_broken"]
     assert OTHER not in job.controller.plan_request(job.actions[-1], from_s=160).avoid
+
+
+def test_a_job_without_a_repair_goes_on_trying_while_its_satellites_lag() -> None:
+    job = Transcript().start()
+    job.at(150)
+    job.loses(RELAY)
+    job.planned(NO_ROOM)
+    job.planned(replace(PLAN, revision=2, command_routes={}))
+    job.saved()
+    job.timer = replace(job.timer, at_s=10_800 + POLICY.keep_trying_s + 1)
+    job.timer_fires()
+    telemetry, report = job.report(CAMERA)
+    job.on(events.Reported(replace(telemetry, lags=True), report))
+    assert "save failed" not in job.planned(NO_ROOM)

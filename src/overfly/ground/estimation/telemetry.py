@@ -22,6 +22,8 @@ NO_ATTEMPT = 0
 TRIES = 8
 """A job fails once so many attempts at one step have met an error that may pass. Several nodes may share a host."""
 _TRIES_SAVED = 8 * TRIES
+_LAG_LASTS_S = 3600
+"""A node that lags misses most of its contacts, so this long may pass until it says so again."""
 
 
 class SatelliteReport(NamedTuple):
@@ -82,6 +84,8 @@ class JobTelemetry:
     """The nodes that carried the unanswered commands of the revisions before this leader's first, by satellite."""
     rebooked_in: dict[Output, int] = field(default_factory=dict)
     """The revision that gave each attempt its present slot, if that was not the first plan."""
+    lagged_s: float = -math.inf
+    """When a node that reported on the job last said that it lags."""
     due_s: float = math.inf
     """The job's deadline. A piece that is overdue is not taken for slow beyond that."""
 
@@ -91,6 +95,8 @@ class JobTelemetry:
         if last is not None and last.at_s >= telemetry.at_s:
             return False
         self.holders.add(telemetry, report.held)
+        if telemetry.lags:
+            self.lagged_s = max(self.lagged_s, telemetry.at_s)
         behind = {run.output: run.end_s for run in report.behind}
         self.satellites[telemetry.node] = SatelliteReport(
             telemetry.at_s,
@@ -120,6 +126,10 @@ class JobTelemetry:
             if self.is_new(detour):
                 self.detours[detour.key] = detour
         return True
+
+    def is_slowed_by_hosts(self, now_s: float) -> bool:
+        """Return whether the job's nodes lag. That may cost it time, but none of its tries."""
+        return now_s < self.lagged_s + _LAG_LASTS_S
 
     def ends_after_cuts_s(self) -> dict[Output, float]:
         """Return when each attempt ended that has completed a step which was once cut short."""

@@ -68,6 +68,7 @@ class Entries:
         # Only a failure counts towards giving the job up, and mere lateness blames nobody.
         is_rerun = self._attempts.replan(live.plan, plan) and (cause == "moved" or bool(revision.about))
         is_rerun &= not about or not self._state.losses(live.plan).about.issuperset(about)
+        is_rerun &= not self._telemetry.is_slowed_by_hosts(revision.at_s)
         live = replace(
             self._with_verdicts(live),
             plan=plan,

@@ -347,7 +347,8 @@ class Replanner:
             if decision := rescue or self._out_of_looks(asked, record, live):
                 return decision
         stall.since_s = now_s if stall.since_s is None else stall.since_s
-        if is_broken and now_s > max(record.due_s, stall.since_s) + self._policy.keep_trying_s:
+        may_give_up = is_broken and not self._telemetry.is_slowed_by_hosts(now_s)
+        if may_give_up and now_s > max(record.due_s, stall.since_s) + self._policy.keep_trying_s:
             if tiles := self._retakes.too_cloudy(live):
                 return GiveUp(self._retakes.failure(live, tiles), names_its_cause=not self.blamed)
             return GiveUp(failures.NoRepair(refusal))

@@ -60,7 +60,7 @@ class _Write(NamedTuple):
 class FencedWriter:
     def __init__(self, records: Records, term: int, has_stepped: Callable[[], bool] = bool) -> None:
         """Once the clock `has_stepped` in this term, nothing is written, since it may rest on a wrong time."""
-        self._records, self._has_stepped = records, has_stepped
+        self._records, self.has_stepped = records, has_stepped
         self.term = term
         self._queue: deque[tuple[_Write, Future[None]]] = deque()
         self._writing = False
@@ -82,7 +82,7 @@ class FencedWriter:
             entry = await self._records.get(LEADER)
         except Unavailable as error:
             raise Deposed from error
-        if entry is None or entry.revision != self.term or self._has_stepped():
+        if entry is None or entry.revision != self.term or self.has_stepped():
             raise Deposed
 
     async def save(self, *jobs: tuple[JobRecord, LiveJob | None]) -> None:
@@ -217,7 +217,7 @@ class FencedWriter:
     async def _try_to_commit(
         self, put: dict[str, bytes], delete: tuple[str, ...], expect: Mapping[str, int]
     ) -> int | None:
-        if self._has_stepped():
+        if self.has_stepped():
             raise Deposed
         try:
             return await self._records.commit({LEADER: self.term, **expect}, put, delete)

@@ -97,7 +97,7 @@ class Sequencer:
         self.committer = committer = Committer(fleet, contacts, host.planners, self.term, host.now)
         writer.legacy = self._flight_entry
         self.planners = planners = PlannerQueue(host, state, shards, committer)
-        uplinks = Uplinks(host, CommandRouter(router, state), tell)
+        uplinks = Uplinks(host, CommandRouter(router, state), tell, writer.has_stepped)
         self._savings = Savings(host, state, writer, committer, uplinks)
         self.passes = passes = PassSchedule(host, term, tell)
         self._vacating = vacating = Vacating(host, state, writer, committer, uplinks)

@@ -1,0 +1,40 @@
+"""Keeps a site whose clock is wrong from the calls that it would date or judge by that clock. Another site takes them.
+
+The leader dates all other changes, and a site with a wrong clock does not lead.
+"""
+
+import asyncio
+
+from starlette.responses import Response
+from starlette.types import ASGIApp, Receive, Scope, Send
+
+from overfly.api.replies import as_json
+from overfly.ground.network.membership import Membership
+from overfly.model.timeouts import SAMPLE_WALL_S
+
+BY_LINK = "by_link"
+"""The ASGI scope key which marks a request for a link, whose expiry this host's clock has judged."""
+
+
+async def refusal_for_clock(membership: Membership) -> Response | None:
+    # A step ahead looks like a pause, until heartbeats have shown how the clocks compare.
+    while membership.has_just_woken and not membership.has_wrong_clock:
+        await asyncio.sleep(SAMPLE_WALL_S)
+    if membership.has_wrong_clock:
+        return as_json(503, {"reason": "this site's clock has been set back, or is wrong; ask another"})
+    return None
+
+
+def with_right_clock(api: ASGIApp, membership: Membership) -> ASGIApp:
+    async def route(scope: Scope, receive: Receive, send: Send) -> None:
+        refusal = await refusal_for_clock(membership) if _goes_by_the_clock(scope) else None
+        await (refusal or api)(scope, receive, send)
+
+    return route
+
+
+def _goes_by_the_clock(scope: Scope) -> bool:
+    path: str = scope["path"]
+    if scope["method"] == "GET":
+        return path == "/v1/backup" or BY_LINK in scope
+    return path.startswith(("/v1/tokens", "/v1/expiry")) or path.endswith(("/links", "/product"))

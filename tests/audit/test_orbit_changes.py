@@ -1,10 +1,16 @@
 """Each contact and capture is held to the world of its time, and a new orbit excuses only the jobs that it touches."""
 
 import json
+from datetime import timedelta
+from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
+from overfly.audit import geometry
 from overfly.audit.verdict import Rule
+from overfly.model.almanac import FleetVersion
+from overfly.model.fleet_file import load_fleet
 from tests.audit.records import CAMERA, SPARE, WORKER, Draft, Line
 from tests.audit.test_feasibility import blame, make_late
 
@@ -158,3 +164,23 @@ def test_less_hardware_excuses_only_a_job_that_needed_it(
         draft.passes()
     else:
         draft.breaks(Rule.LATE, "no lost hardware that the job had booked")
+
+
+def test_versions_of_other_satellites_add_no_work_to_judging_a_loss(draft: Draft) -> None:
+    make_late(draft)
+    draft.write()
+    orbits = {one.name: one for one in load_fleet(draft.folder / "fleet.toml").satellites}
+    for number, name in enumerate([SPARE] * 50 + [CAMERA], 2):
+        moved = replace(orbits[name], epoch=orbits[name].epoch - timedelta(seconds=number / 1000))
+        draft.log(51, "alpha", "fleet_changed", **FleetVersion.of(number, 50, 50, [moved]).for_log())
+    blame(draft, 60, CAMERA, "orbit_changed")
+    draft.event("failure")["lost"] = [capture_at(300)]
+    with (
+        patch.object(geometry, "Satrec", wraps=geometry.Satrec) as set_up,
+        patch.object(
+            geometry.Orbits, "positions", autospec=True, side_effect=geometry.Orbits.positions
+        ) as flown,
+    ):
+        draft.breaks(Rule.LATE, "no new orbit that took away anything")
+    assert set_up.call_count == len(orbits) + 51
+    assert flown.call_count < 50

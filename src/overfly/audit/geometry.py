@@ -4,6 +4,7 @@ Nothing is shared with the code that plans. Vectors are Earth-fixed, in km, one 
 """
 
 import math
+from bisect import bisect_right
 from collections.abc import Sequence
 from datetime import UTC, datetime
 
@@ -11,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 from sgp4.api import WGS72, Satrec
 
-from overfly.model.almanac import FleetVersion
+from overfly.model.almanac import FIRST_VERSION, FleetVersion
 from overfly.model.fleet import Elements, Fleet
 from overfly.model.timeline import unpack
 
@@ -29,22 +30,29 @@ _SGP4_ZERO = datetime(1949, 12, 31, tzinfo=UTC)
 class Orbits:
     def __init__(self, fleet: Fleet, versions: Sequence[FleetVersion] = ()) -> None:
         self._epoch_days = (fleet.epoch - _J2000).total_seconds() / 86400
-        self._satellites = [[(-math.inf, _propagator(elements))] for elements in fleet.satellites]
-        """Each satellite's orbits, with the time from which each holds."""
+        self._orbits = [[[(-math.inf, _propagator(elements))]] for elements in fleet.satellites]
+        """For each satellite and each of its `changed_in`, its orbits with the time from which each holds."""
+        self.changed_in = [[FIRST_VERSION] for _ in fleet.satellites]
+        """The versions that have given each satellite an orbit."""
         for version in versions:
             for name, timeline in version.timelines().items():
-                own = self._satellites[fleet.index[name]]
-                own[:] = [orbit for orbit in own if orbit[0] < version.from_s]
+                own = [orbit for orbit in self._orbits[fleet.index[name]][-1] if orbit[0] < version.from_s]
                 own += [(one.from_s, _propagator(unpack(name, one.orbit))) for one in timeline]
+                self._orbits[fleet.index[name]].append(own)
+                self.changed_in[fleet.index[name]].append(version.number)
 
-    def positions(self, satellite: Ints, time_s: Floats) -> Floats:
-        """Return the position of each `satellite[i]` at `time_s[i]`. It is NaN if SGP4 fails, as after re-entry."""
+    def positions(self, satellite: Ints, time_s: Floats, version: float = math.inf) -> Floats:
+        """Return the position of each `satellite[i]` at `time_s[i]`, by the versions up to this one.
+
+        It is NaN if SGP4 fails, as after re-entry.
+        """
         days = self._epoch_days + time_s / 86400
         teme = np.empty((len(days), 3))
         order = np.argsort(satellite, kind="stable")
         for rows in np.split(order, np.flatnonzero(np.diff(satellite[order])) + 1):
             if len(rows):
-                from_s, propagators = zip(*self._satellites[satellite[rows[0]]], strict=True)
+                latest = bisect_right(self.changed_in[number := satellite[rows[0]]], version) - 1
+                from_s, propagators = zip(*self._orbits[number][latest], strict=True)
                 holding = np.searchsorted(from_s, time_s[rows], "right") - 1
                 for which in np.unique(holding):
                     some = rows[holding == which]

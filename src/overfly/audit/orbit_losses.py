@@ -12,7 +12,7 @@ import numpy as np
 
 from overfly.audit.context import Audit
 from overfly.audit.events import Booked, Lost
-from overfly.audit.geometry import Floats, Orbits, angle_deg, distance_km, grazing_km, ground_points
+from overfly.audit.geometry import Floats, angle_deg, distance_km, grazing_km, ground_points
 from overfly.audit.job_log import JobLog
 from overfly.audit.tolerance import SKEW_S
 from overfly.model.almanac import FIRST_VERSION, FleetVersion
@@ -45,10 +45,17 @@ class OrbitLosses:
             needed_s = np.append(time_s, _TICK_S * np.array(ticks))
         crosslink_km = max(_CROSSLINK_MARGIN_KM, _RANGE_MARGIN_SHARE * self._fleet.crosslink.max_range_km)
         margin_km = _SIGHT_MARGIN_KM if lost.step or self._stations(lost) else crosslink_km
-        earlier = range(self._version.number - 1, FIRST_VERSION - 1, -1)
         return not (self._spare_km(lost, self._version.number, needed_s) >= margin_km).all() and any(
-            (self._spare_km(lost, number, time_s) >= 0).all() for number in earlier
+            (self._spare_km(lost, number, time_s) >= 0).all() for number in self._earlier_versions(lost)
         )
+
+    def _earlier_versions(self, lost: Lost) -> list[int]:
+        """Return the earlier versions that have changed any hardware or these nodes' orbits, with the latest first."""
+        numbers = {version.number for version in self._audit.record.versions if version.nodes}
+        numbers.add(self._version.number - 1)
+        for satellite in set(lost.nodes) - self._audit.stations:
+            numbers.update(self._audit.orbits.changed_in[self._fleet.index[satellite]])
+        return sorted((number for number in numbers if number < self._version.number), reverse=True)
 
     def find_any(self) -> bool:
         for lost in self.all_that_may_be_booked(self._captures):
@@ -94,10 +101,9 @@ class OrbitLosses:
     def _spare_km(self, lost: Lost, version: int, time_s: Floats) -> Floats:
         """Return how far within its limits a capture or contact is at each time, by the versions up to this one."""
         fleet, versions = self._fleet, self._audit.record.versions[: version - FIRST_VERSION]
-        orbits = Orbits(fleet, versions)
 
         def position(satellite: str) -> Floats:
-            return orbits.positions(np.full(len(time_s), fleet.index[satellite]), time_s)
+            return self._audit.orbits.positions(np.full(len(time_s), fleet.index[satellite]), time_s, version)
 
         def point(lat: float | None, lon: float | None) -> tuple[Floats, Floats]:
             return ground_points(np.full(len(time_s), lat), np.full(len(time_s), lon))

@@ -5,15 +5,12 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from overfly.model.almanac import Almanac, FleetVersion
+from overfly.model.almanac import FleetVersion
 from tests.known_issues.marks import known_issue, known_issue_with_control, promised
 from tests.simulation.stage import Stage, chain
-from tests.simulation.test_fleet_files import inherit, store_mb
 from tests.simulation.test_outages import answer, service
-from tests.simulation.test_refits import draft_of, with_stores
 from tests.simulation.test_schedules import denial
-from tests.simulation.test_setbacks import submit
-from tests.simulation.test_stops import after_a_stop_that_drops_a_station, retire_under
+from tests.simulation.test_stops import retire_under
 from tests.simulation.test_timelines import Flight
 from tests.swarm.fleets import ALL_SHAPES, SHAPES
 
@@ -54,33 +51,3 @@ def test_a_satellite_hears_of_a_large_move_in_time_though_its_pass_is_denied_aft
     moved_s = stage.all("fleet_changed")[-1]["from_s"]
     with promised():
         assert any(heard["t"] <= moved_s for heard in stage.all("fleet_heard", node=old.name))
-
-
-@known_issue_with_control("the orbits that a stop carries over begin only half an hour after it")
-def test_a_job_that_fits_is_admitted_soon_after_a_stop_with_stale_elements(
-    tmp_path: Path, is_triggered: bool
-) -> None:
-    stage = after_a_stop_that_drops_a_station(tmp_path, 3550 if is_triggered else 1)
-    stage.run(600)
-    said = submit(stage, chain("b", size_mb=100, deadline_s=12 * HOUR_S), waited_s=0)
-    stage.run(HOUR_S)
-    assert submit(stage, chain("c", size_mb=100, deadline_s=10 * HOUR_S), waited_s=0).code == 201
-    with promised():
-        assert said.code == 201, said.reason
-
-
-@known_issue_with_control("changes of the roster begin in their order, and a stop's hardware is one")
-def test_a_stop_takes_a_refit_back_at_once_though_another_change_is_announced(
-    tmp_path: Path, is_triggered: bool
-) -> None:
-    flight = Flight(tmp_path)
-    station, *others = (new := flight.world.fleet.first).stations
-    old = replace(new, ground_link=replace(new.ground_link, down_mbps=300))
-    refit = Almanac().next_version(old, draft_of(larger := with_stores(old, 90_000)), 0)
-    antenna = draft_of(replace(larger, stations=(replace(station, antennas=station.antennas + 1), *others)))
-    announced = replace(antenna, from_s=20.0 * HOUR_S if is_triggered else 0.0)
-    inherit(flight, old, refit, Almanac([refit]).next_version(old, announced, 0))
-    assert store_mb(flight.almanac, new) == new.satellite.storage_mb
-    soon = flight.almanac.roster(replace(new), flight.now_s + HOUR_S)
-    with promised():
-        assert soon.capabilities["s-000"].storage_mb == new.satellite.storage_mb

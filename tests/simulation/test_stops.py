@@ -1,5 +1,6 @@
 """What a start on another fleet file changes, what it keeps, and what it leaves in the audit trail."""
 
+from datetime import timedelta
 from functools import partial
 from pathlib import Path
 
@@ -21,8 +22,16 @@ from tests.simulation.stage import Stage, chain
 from tests.simulation.test_fleet_files import inherit, start_on, store_mb
 from tests.simulation.test_outages import answer, service
 from tests.simulation.test_refits import draft_of, with_stores
+from tests.simulation.test_setbacks import submit
 from tests.simulation.test_timelines import Flight
 from tests.swarm.fleets import ALL_SHAPES, SHAPES
+
+HOUR_S = 3600
+
+
+@pytest.fixture(autouse=True)
+def _without_crosslinks(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setitem(ALL_SHAPES, "no-crosslinks", SHAPES["sparse"]._replace(terminals=0))
 
 
 @pytest.mark.parametrize("is_triggered", [True, False])
@@ -160,9 +169,8 @@ def after_a_stop_that_drops_a_station(folder: Path, ahead_s: float, *, is_upgrad
 
 @pytest.mark.parametrize("is_upgrade", [False, True])
 def test_a_stop_strands_no_satellite_that_is_far_from_the_orbit_in_its_file(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_upgrade: bool
+    tmp_path: Path, is_upgrade: bool
 ) -> None:
-    monkeypatch.setitem(ALL_SHAPES, "no-crosslinks", SHAPES["sparse"]._replace(terminals=0))
     stage = after_a_stop_that_drops_a_station(tmp_path, 3550, is_upgrade=is_upgrade)
     names, (moved,) = [str(number) for number in range(8)], stage.world.contacts.almanac.versions
     stage.run(6 * 3600)
@@ -205,3 +213,54 @@ def test_fresh_elements_in_a_stops_file_leave_a_planned_burn(tmp_path: Path) -> 
     flight.world.cluster.commit({}, first_orbits_entry(planned), ())
     inherit(flight, old.fleet, *planned.almanac.versions)
     assert flight.degrees(0, 29_999, 30_000) == [0, 5]
+
+
+@pytest.mark.parametrize("is_triggered", [True, False])
+def test_a_job_that_fits_is_admitted_soon_after_a_stop_with_stale_elements(
+    tmp_path: Path, is_triggered: bool
+) -> None:
+    stage = after_a_stop_that_drops_a_station(tmp_path, 3550 if is_triggered else 1)
+    stage.run(600)
+    said = submit(stage, chain("b", size_mb=100, deadline_s=12 * HOUR_S), waited_s=0)
+    stage.run(HOUR_S)
+    assert submit(stage, chain("c", size_mb=100, deadline_s=10 * HOUR_S), waited_s=0).code == 201
+    assert said.code == 201, said.reason
+
+
+@pytest.mark.parametrize("is_triggered", [True, False])
+def test_a_stop_takes_a_refit_back_at_once_though_another_change_is_announced(
+    tmp_path: Path, is_triggered: bool
+) -> None:
+    flight = Flight(tmp_path)
+    station, *others = (new := flight.world.fleet.first).stations
+    old = replace(new, ground_link=replace(new.ground_link, down_mbps=300))
+    refit = Almanac().next_version(old, draft_of(larger := with_stores(old, 90_000)), 0)
+    antenna = draft_of(replace(larger, stations=(replace(station, antennas=station.antennas + 1), *others)))
+    announced = replace(antenna, from_s=20.0 * HOUR_S if is_triggered else 0.0)
+    inherit(flight, old, refit, Almanac([refit]).next_version(old, announced, 0))
+    assert store_mb(flight.almanac, new) == new.satellite.storage_mb
+    soon = flight.almanac.roster(replace(new), flight.now_s + HOUR_S)
+    assert soon.capabilities["s-000"].storage_mb == new.satellite.storage_mb
+
+
+@pytest.mark.parametrize("others_ahead_s", [0, 1])
+@pytest.mark.parametrize("starts_after_s", [1, 3000])
+def test_a_satellite_whose_elements_change_much_in_the_upgrades_stop_is_reached(
+    tmp_path: Path, others_ahead_s: float, starts_after_s: float
+) -> None:
+    """Its disk does not say that the file's elements are new, so it carries over an orbit half a turn away."""
+    flight = Flight(tmp_path, "no-crosslinks")
+    *_, other, own = (new := flight.world.fleet.first).satellites
+    stale = replace(own, epoch=own.epoch - timedelta(seconds=3550))
+    old = replace(new, satellites=(*new.satellites[:-1], replace(stale, raan_deg=own.raan_deg + 0.01)))
+    fresh = replace(other, epoch=other.epoch + timedelta(seconds=others_ahead_s))
+    moved, machine = FleetVersion.of(2, 0, 0, [stale, fresh]), flight.world.machines[own.name]
+    AlmanacKeeper(machine, old, Almanac([moved])).keep()
+    machine.disk.delete("first-version", "first-version")
+    machine.disk.sync()
+    flight.strike("reboot", own.name, for_s=starts_after_s)
+    inherit(flight, old, moved)
+    flight.run(12 * HOUR_S)
+    assert flight.almanac.elements_at(own, flight.now_s) == own
+    assert flight.world.machines[own.name].core.almanac.digest == flight.almanac.digest
+    assert not flight.ground_control.state.behind

@@ -2,6 +2,7 @@
 
 from pathlib import Path
 from random import Random
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -196,3 +197,17 @@ def test_orbits_for_an_outdated_version_are_refused_and_the_leader_goes_on(tmp_p
         == 412
     )
     assert (flight.degrees(0, 600), len(flight.all("elected"))) == ([0.01], 1)
+
+
+def test_a_planned_burn_needs_no_later_read_of_the_records(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    flight = Flight(tmp_path)
+    burn = flight.draft(4, 15_000, 2)
+    assert (
+        answer(flight, service(flight).change_orbits(FleetVersion.of(0, 0, 0, ()), later=(burn,))).code == 201
+    )
+    monkeypatch.setattr(FencedWriter, "change_settings", AsyncMock(side_effect=Unavailable))
+    flight.run(18_600)
+    assert {event["from_s"] for event in flight.all("fleet_changed")} == {15_000}
+    assert flight.degrees(4, 14_999, 15_000) == [0, 2]

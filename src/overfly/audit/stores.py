@@ -46,7 +46,7 @@ class Stores:
                     )
 
     def finish(self) -> None:
-        refits_s = [version.from_s for version in self._audit.record.versions if version.nodes]
+        refits_s = sorted(version.from_s for version in self._audit.record.versions if version.nodes)
         for node, held in self.held.items():
             from_s, until_s, size_mb = np.frombuffer(held).reshape(-1, 3).T
             time_s = np.concatenate([until_s, from_s, refits_s])

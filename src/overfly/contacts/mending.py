@@ -151,7 +151,7 @@ class BlockMender(BlockPlanner):
 
     def _possible(self, contacts: Contacts) -> Contacts:
         """Leave out the contacts of nodes that have long left, and those on terminals or antennas that are gone."""
-        for from_s, until_s in pairwise((*(one.from_s for one in self._almanac.with_nodes), math.inf)):
+        for from_s, until_s in pairwise((*sorted(one.from_s for one in self._almanac.with_nodes), math.inf)):
             if self._start_s < until_s and from_s < self._end_s + self.longest_s:
                 contacts = self._possible_in(contacts, from_s, until_s)
         return contacts

@@ -11,7 +11,7 @@ from contextlib import suppress
 from functools import cached_property
 
 from overfly.model import codec
-from overfly.model.almanac import Almanac, FleetVersion, basis_of
+from overfly.model.almanac import FIRST_VERSION, Almanac, FleetVersion, basis_of
 from overfly.model.carry_over import carried_over, orbit_digests
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import Unreadable
@@ -122,6 +122,8 @@ class AlmanacKeeper:
         heard.hear(word.versions)
         if self.heard_s(word.latest + 1) < word.since_s:
             heard = heard.up_to(word.latest)  # The records have been restored from before that version.
+        elif word.latest == FIRST_VERSION and heard.versions == heard.carried_over:
+            heard = Almanac()  # Ground control has carried nothing over, so the file's orbits hold.
         heard.settle(word.settled_s)
         self._take(heard.pruned())
         self.keep()

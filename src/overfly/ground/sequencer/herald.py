@@ -56,13 +56,16 @@ class Herald:
     def announce(self, known: int) -> None:
         """Send word to every satellite. All that are not behind already are taken to have the version `known`.
 
+        They are also taken to have a version that has just been carried over, since each works that out by itself.
         Those that the latest version moves furthest are told first, since they are about to lose their contacts.
         """
         fleet, around_s = self._state.fleet, self._almanac.last_from_s + np.array((-1e-3, 0))
         before_km, after_km = Propagator(fleet, fleet.satellites, self._almanac).positions_km(around_s)
         self._due_s.clear()
+        untold = [one.number for one in self._almanac.carried_over if known < one.number]
         for number in np.argsort(-np.linalg.norm(after_km - before_km, axis=1), kind="stable"):
-            self._note_behind(name := fleet.names[number], self._state.behind.pop(name, known))
+            name = fleet.names[number]
+            self._note_behind(name, max([self._state.behind.pop(name, known), *untold]))
 
     def hear_station(self, beat: msg.Heartbeat) -> None:
         state = self._state

@@ -140,7 +140,9 @@ class Outlook(NamedTuple):
         changes = (one.nodes for one in earlier if one.nodes)
         if not (nodes := restatement(changes, latest, start.retired, is_after_stop=start.is_after_stop)):
             return self
-        number, from_s = self.almanac.latest + 1, max([soonest_s, *(one.from_s for one in earlier[-1:])])
+        # A stop overrules the hardware that has been announced. Any other start only repeats it.
+        announced_s = () if start.is_after_stop else (one.from_s for one in earlier[-1:])
+        number, from_s = self.almanac.latest + 1, max([soonest_s, *announced_s])
         # No job is under way at a stop, and a node that its file leaves out may never be started again.
         gone = tuple(node for node in nodes.leaving if node in latest.joined)
         after = self._with(replace(FleetVersion.of(number, now_s, from_s, (), BY_FILE, nodes), given_up=gone))

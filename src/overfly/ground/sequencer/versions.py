@@ -116,8 +116,12 @@ class Versions:
             self._host.publisher.follow((), self._state.term.since_s)
 
     def begin(self) -> None:
-        """Ask the satellites what they know, since the leader before may not have reached them all."""
-        if (almanac := self._state.contacts.almanac).versions or self._ended:
+        """Ask the satellites what they know, since the leader before may not have reached them all.
+
+        That waits for any orbits that are to be carried over, since word without them makes a satellite drop its own.
+        """
+        is_carrying_over = self._waiting and self._waiting.is_carried_over
+        if (almanac := self._state.contacts.almanac).versions or (self._ended and not is_carrying_over):
             told = almanac.versions[len(almanac.carried_over) :]
             fresh = sum(self._state.now_s < version.at_s + NOTICE_S for version in told)
             self._herald.announce(almanac.latest - fresh)

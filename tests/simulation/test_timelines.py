@@ -1,5 +1,6 @@
 """Each satellite is where the latest word for that time put it, however many updates come, and in whatever order."""
 
+from collections.abc import Sequence
 from pathlib import Path
 from random import Random
 from unittest.mock import AsyncMock
@@ -14,6 +15,7 @@ from overfly.model import codec
 from overfly.model.almanac import Almanac, FleetVersion, Manoeuvre, OrbitsChanged, basis_of
 from overfly.model.errors import Unavailable
 from overfly.model.roster import RosterChange
+from tests.new_orbits import Shift
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_outages import answer, service
 
@@ -21,8 +23,10 @@ from tests.simulation.test_outages import answer, service
 class Flight(Stage):
     """An orbit goes by how many degrees it puts its satellite ahead of the first."""
 
-    def __init__(self, folder: Path, shape: str = "sparse", policy: str = "") -> None:
-        super().__init__(folder, chain(), shape=shape, policy=policy)
+    def __init__(
+        self, folder: Path, shape: str = "sparse", policy: str = "", shifts: Sequence[Shift] = ()
+    ) -> None:
+        super().__init__(folder, chain(), shape=shape, policy=policy, shifts=shifts)
         self.run(300)
 
     def draft(self, satellite: int, from_s: float, degrees: float) -> FleetVersion:

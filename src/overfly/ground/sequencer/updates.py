@@ -145,8 +145,15 @@ class Outlook(NamedTuple):
         number, from_s = self.almanac.latest + 1, max([soonest_s, *announced_s])
         # No job is under way at a stop, and a node that its file leaves out may never be started again.
         gone = tuple(node for node in nodes.leaving if node in latest.joined)
-        after = self._with(replace(FleetVersion.of(number, now_s, from_s, (), BY_FILE, nodes), given_up=gone))
-        return after._replace(waiting=self.waiting and replace(self.waiting, number=number + 1))
+        return self.preceded_by(
+            replace(FleetVersion.of(number, now_s, from_s, (), BY_FILE, nodes), given_up=gone)
+        )
+
+    def preceded_by(self, version: FleetVersion) -> "Outlook":
+        """Return the outlook with a version of ground control's own, which goes ahead of the updates that wait."""
+        return self._with(version)._replace(
+            waiting=self.waiting and replace(self.waiting, number=version.number + 1)
+        )
 
     def _with(self, version: FleetVersion) -> "Outlook":
         return self._replace(almanac=Almanac((*self.almanac.versions, version)), waiting=None)

@@ -9,6 +9,7 @@ term, and stands again at once. The next term is built for the new roster, from 
 
 import math
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from functools import partial
 
 from msgspec import json
@@ -64,7 +65,7 @@ class Versions:
         ledger: Ledger,
     ) -> None:
         self._host, self._state, self._writer, self._herald, self._jobs = host, state, writer, herald, jobs
-        self._draining, self._is_settling = draining, False
+        self._draining, self._is_settling, self._is_watching = draining, False, False
         self._doubts: LruCache[tuple[float, int], tuple[float, int]] = LruCache(1)
         self._waiting: FleetVersion | None = None
         self._filed: Mapping[str, int] = {}
@@ -124,9 +125,11 @@ class Versions:
         if (almanac := self._state.contacts.almanac).versions or (self._ended and not is_carrying_over):
             told = almanac.versions[len(almanac.carried_over) :]
             fresh = sum(self._state.now_s < version.at_s + NOTICE_S for version in told)
-            self._herald.announce(almanac.latest - fresh)
+            unsure = (version.follows for version in manoeuvres.that_may_wait(told, self._state.now_s))
+            self._herald.announce(min([almanac.latest - fresh, *unsure]))
         self._publish_at(self._outlook.due_s)
         self._state.term.spawn(self._settle_all)
+        self._state.term.spawn(self._watch_moves)
         if self._ended or self._tied_to_file():
             self._state.term.spawn(self._tie_to_file)
 
@@ -171,6 +174,25 @@ class Versions:
                     (after := Almanac(almanac.versions)).settle(settled_s)
                     await self._commit(self._outlook._replace(almanac=after), {})
         self._is_settling = False
+
+    async def _watch_moves(self) -> None:
+        """Put off each move whose satellite loses the pass on which it was to hear: see `manoeuvres.py`."""
+        if self._is_watching:
+            return
+        self._is_watching, state = True, self._state
+        while any(manoeuvres.that_may_wait(state.contacts.almanac.versions, state.now_s)):
+            await sleep(self._host, ROUND_S)
+            async with self.mutex.held():
+                if not state.term.is_open:
+                    return
+                soonest_s = math.ceil(state.now_s + self._host.publisher.notice_s)
+                outlook = await manoeuvres.put_off(state, self._outlook, self._preparation, soonest_s)
+                if outlook and await self._preparation.is_done_soon(outlook.almanac):
+                    taking_back, _ = outlook.almanac.after(state.contacts.almanac.latest)
+                    if state.now_s + self._host.publisher.notice_s <= taking_back.from_s:
+                        with suppress(Unavailable):  # The next round tries again.
+                            await self._commit(outlook, {})
+        self._is_watching = False
 
     async def change(self, asked: ChangeOrbits, also: dict[str, bytes]) -> Answer:
         """Answer with an `OrbitsChanged`. The new versions are written together with `also`.
@@ -228,8 +250,9 @@ class Versions:
             return Update(draft, draft.from_s, asked.later)
         asked_s = now_s if asked.may_wait else max(draft.from_s, now_s)
         if asked.may_wait:
-            draft = replace(draft, from_s=max(draft.from_s, manoeuvres.told_s(self._state, draft)))
-        draft = replace(draft, from_s=float(self._preparation.start_of(draft)))
+            draft = manoeuvres.timed(self._state, draft, self._preparation)
+        else:
+            draft = replace(draft, from_s=float(self._preparation.start_of(draft)))
         return Update(draft, asked_s, asked.later, is_timed=not asked.may_wait)
 
     def _answer_again(self, update: Update) -> Answer:
@@ -285,6 +308,7 @@ class Versions:
             self._follow(after.versions)
             self._herald.announce(known)
             self._state.term.spawn(self._settle_all)
+            self._state.term.spawn(self._watch_moves)
         elif after.with_nodes != before.with_nodes:
             self._state.publish(FleetChanged(after.versions))
 

@@ -12,4 +12,4 @@
 
 **Cost.** A stop can no longer bring a retired node back, unless that stop is also the upgrade from a release that allowed it.
 
-**Still open.** Such a stop numbers the nodes afresh, so an `ipn:` number may go to another node.
+Such a stop also [gave `ipn:` numbers out again](a-stop-gave-ipn-numbers-out-again.md).

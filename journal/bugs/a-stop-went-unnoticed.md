@@ -17,4 +17,4 @@ The records alone cannot tell the upgrade with a new file from the upgrade with 
 
 **Cost.** There is one more record, and one more key in `status.json`. A stop that is made with a copy of the first file, and not of the latest, now undoes all refits and retires all nodes that have joined.
 
-**Still open.** A backup that does not have this record says nothing of its fleet file. If it is restored without any of the lost fleet's folders, its refits hold, unless they note other hardware than the file has.
+A backup that does not have this record says nothing of its fleet file, so [a restore asks for that](a-restore-guessed-the-fleet-file.md).

@@ -1,6 +1,6 @@
 # An erased satellite that is far from its first orbit is out of reach
 
-**Found by** a review of the code (model-run), as K38. It is still open.
+**Found by** a review of the code (model-run), as K38. It is fixed for restores, and open for a satellite that loses its disk in service.
 
 **How it shows.** A satellite without crosslinks is moved by half an orbit, and then loses its disk. It is never heard again.
 
@@ -16,8 +16,13 @@ If none of the file's contacts is still possible, no message can ever reach the 
 | 8 with crosslinks | 3,000 s | 11.3 h, but for one that had not heard after a day |
 | 8 without crosslinks | 100 s, 600 s | 1.5 h: each heard on the first of its old passes that was left |
 
-A restore could hand the versions to the satellites with their bundles. That was not done, since satellites are to hear of a change only through contacts, also with an empty disk.
+**Fix, for restores.** A restore makes a new fleet, and gives each satellite new keys without any contact. It now gives it the restored versions in the same way, or the orbits that are carried over if the file has other nodes.
+They go onto the disk only at the satellite's first start on its host, so a later dropout still leaves it empty.
 
-**The way out** is a stop or a restore whose fleet file has the current elements.
+An erased satellite could also listen for any station that hails it. That was not built. The contract has a contact only where both ends point for it, and an empty satellite knows neither the time nor its own place.
 
-**Test.** `tests/known_issues/test_passes.py`.
+**The way out** after a dropout is a stop whose fleet file has the current elements.
+
+**Tests.** `test_a_restore_strands_no_satellite_that_is_far_from_its_first_orbit`, on real processes. `tests/known_issues/test_passes.py` has the open case.
+
+**Cost.** A restored satellite starts out knowing contacts that do not follow from the fleet file alone, as one that joins does.

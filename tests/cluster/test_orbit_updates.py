@@ -7,14 +7,23 @@ from pathlib import Path
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
+from overfly.backup.lost_folders import Leftovers
+from overfly.backup.restore import restore_fleet
+from overfly.backup.take import take_backup
 from overfly.client import Client
+from overfly.ground.sequencer.updates import Outlook
+from overfly.ground.sequencer.version_records import first_orbits_entry, writes_for
+from overfly.model.almanac import Almanac, FleetVersion
+from overfly.model.backup import Snapshot
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.fleet_file import load_fleet
 from overfly.model.principal import Principal
 from overfly.workloads.faults import Fault
 from overfly.workloads.workload import Submission, write_workload
 from tests.api.test_orbit_files import oem_with_burns
+from tests.backup.test_backups import Api
 from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, three_site_fleet
 from tests.cluster.hosts import NAMES, command, hosts_in
 from tests.cluster.test_hosts import SPEED
@@ -132,3 +141,30 @@ def test_a_replaced_host_hears_of_new_orbits_and_the_merged_record_has_them(tmp_
         load_fleet(out / "fleets/2/fleet.toml").satellites
         == load_fleet(tmp_path / "version-3.toml").satellites
     )
+
+
+@pytest.mark.parametrize("has_other_nodes", [False, True])
+def test_a_restore_strands_no_satellite_that_is_far_from_its_first_orbit(
+    tmp_path: Path, has_other_nodes: bool
+) -> None:
+    names, file = [one.name for one in small().satellites], three_site_fleet(tmp_path)
+    file.write_text(f"{file.read_text()}\n[[variant]]\nsatellites = {json.dumps(names[:2])}\nterminals = 0\n")
+    lost = fleet = load_fleet(file)
+    if has_other_nodes:
+        lost = replace(fleet, satellites=fleet.satellites[:-1])
+    moved = [replace(one, mean_anomaly_deg=one.mean_anomaly_deg + 180) for one in fleet.satellites[:2]]
+    outlook = Outlook(lost, Almanac([FleetVersion.of(2, 0, 0, moved)]))
+    versions = writes_for(Outlook(lost, Almanac()), outlook)[0] | first_orbits_entry(outlook)
+
+    class Moved(Api):
+        def snapshot(self) -> Snapshot:
+            return replace(super().snapshot(), now_s=7200, versions=versions)
+
+    restore_fleet(take_backup(Moved(), tmp_path / "backup"), file, data := tmp_path / "data", (), Leftovers())
+    with up(file, data) as restored:
+
+        def are_heard() -> bool:
+            said = restored.http.get(f"{restored.urls[0]}/v1/fleet/overview", timeout=PATIENCE_WALL_S)
+            return said.is_success and all(said.json()["heard_s"][:2])
+
+        eventually(are_heard, restored.launcher)

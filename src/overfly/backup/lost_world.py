@@ -1,10 +1,11 @@
 """Tells a restored fleet which world the lost one ran in, if its release kept that only in its hosts' folders.
 
 The first leader can then see whether the restore has changed the fleet file: see `ground/sequencer/stops.py`.
+That decides whether a refit holds. So if no folder tells, the operator has to.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
@@ -13,8 +14,10 @@ from msgspec.structs import replace
 
 from overfly.ground.records.schema import LAST_FILE
 from overfly.ground.sequencer.stops import LastFile
+from overfly.ground.sequencer.version_records import versions_in
 from overfly.model import codec
 from overfly.model.decoding import UNDECODABLE
+from overfly.model.errors import InputError
 from overfly.model.file_description import WorldDescription
 from overfly.model.fleet import Fleet
 from overfly.runtime.cluster.host import STATUS
@@ -29,13 +32,32 @@ class _Stated(msgspec.Struct, frozen=True):
     """Until when the host ran. A fleet of `overfly up` has one world for good."""
 
 
-def lost_world_entry(nodes: Iterable[Path], fleet: Fleet, backed_up_s: float) -> dict[str, bytes]:
-    """Return the record of the last fleet file, if the data folder of any of these `nodes` outlasted the backup."""
+def lost_world_entry(
+    records: Mapping[str, bytes],
+    nodes: Iterable[Path],
+    fleet: Fleet,
+    backed_up_s: float,
+    ran_on: Fleet | None,
+) -> dict[str, bytes]:
+    """Return the record of the last fleet file, if `records` lack it. This may raise `InputError`."""
+    if LAST_FILE in records:
+        return {}
+    if world := describe_world(ran_on) if ran_on else _world_of(nodes, backed_up_s):
+        own = describe_file(fleet, describe_world(fleet))
+        return {LAST_FILE: codec.encode(LastFile(replace(own, world=upgraded_world(world, own.world))))}
+    if any(version.nodes and version.nodes.refitted for version in versions_in(records, fleet)):
+        raise InputError(
+            "--ran-on: this backup has changes of hardware, which hold only if the fleet file is unchanged, and its "
+            "release did not note that file; name the file that the lost fleet was started with, which may be this one"
+        )
+    return {}
+
+
+def _world_of(nodes: Iterable[Path], backed_up_s: float) -> WorldDescription | None:
+    """Return the last world of these nodes' hosts, if the data folder of any outlasted the backup."""
     stated = []
     for path in sorted({node.parent.parent.parent / name for node in nodes for name in (STATUS, STATE)}):
         with suppress(OSError, *UNDECODABLE):
             stated.append(msgspec.json.decode(path.read_bytes(), type=_Stated))
-    if not stated or (last := max(stated, key=lambda one: one.mission_s)).mission_s < backed_up_s:
-        return {}
-    own = describe_file(fleet, describe_world(fleet))
-    return {LAST_FILE: codec.encode(LastFile(replace(own, world=upgraded_world(last.world, own.world))))}
+    last = max(stated, key=lambda one: one.mission_s, default=None)
+    return last.world if last and last.mission_s >= backed_up_s else None

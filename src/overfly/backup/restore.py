@@ -12,7 +12,7 @@ for the rest it assumes the worst:
 - **The policy of expiry may have been changed.** Nothing more expires until the operator sets one again.
 - **Any other permission may have been taken away,** unless most sites' records survive: see `records/families.py`.
 - **Any node may hold commands or data of jobs that the backup does not know.** Every node starts on an empty disk,
-  with new keys.
+  with new keys. A satellite is given only the fleet's versions: see `roster.py`.
 - **Any cursor may have been handed out.** A cursor is a client's position in the stream of job changes. New cursors
   start from the Unix time in microseconds, which exceeds every old cursor, since no fleet makes a million writes a
   second. Leader terms start again from the beginning, which is safe because no node remembers an old term.
@@ -35,14 +35,15 @@ from msgspec.structs import replace
 from overfly.backup.folder import Backup, new_private_folder
 from overfly.backup.lost_folders import Leftovers
 from overfly.backup.lost_world import lost_world_entry
-from overfly.backup.roster import give_notice
+from overfly.backup.roster import give_notice, restored_notice
 from overfly.backup.since import Since
+from overfly.contacts.notices import take_restored
 from overfly.ground.network.membership import product_sites_in_order
 from overfly.ground.products.parts import put_product
 from overfly.ground.records.archive import ArchivedJob, Segment, append_segment, note_era
 from overfly.ground.records.archiver import SEGMENT_JOBS
 from overfly.ground.records.carrying_over import bare_history
-from overfly.ground.records.schema import BACKED_UP, HEAD, LAST_FILE, Head, digest_key, encode, pack
+from overfly.ground.records.schema import BACKED_UP, HEAD, Head, digest_key, encode, pack
 from overfly.model.backup import SavedJob, TokenHash
 from overfly.model.endpoints import ENDPOINTS
 from overfly.model.errors import InputError, OverflyError
@@ -93,7 +94,12 @@ class Restored(Struct, frozen=True):
 
 
 def restore_fleet(
-    backup: Backup, fleet_path: Path, data: Path, keep_tokens: Collection[str], left: Leftovers
+    backup: Backup,
+    fleet_path: Path,
+    data: Path,
+    keep_tokens: Collection[str],
+    left: Leftovers,
+    ran_on: Fleet | None = None,
 ) -> Restored:
     """Restore `backup` into the new folder `data`, from which `overfly up` can then start the fleet."""
     fleet = load_fleet(fleet_path)
@@ -104,11 +110,19 @@ def restore_fleet(
         since = Since(backup, left, fleet, draft)
         folders = prepare_restored(fleet_path, draft, since.last_s, own)
         sites = {site: folders.node(site) for site in fleet.sites}
-        return _fill(backup, fleet, sites, since.last_s, keep_tokens, since, left)
+        take_restored(
+            restored_notice(fleet, since.later.carried().records, since.last_s), folders.contacts, fleet
+        )
+        return _fill(backup, fleet, sites, since.last_s, keep_tokens, since, left, ran_on)
 
 
 def restore_cluster(
-    backup: Backup, bundles_folder: Path, data: Path, keep_tokens: Collection[str], left: Leftovers
+    backup: Backup,
+    bundles_folder: Path,
+    data: Path,
+    keep_tokens: Collection[str],
+    left: Leftovers,
+    ran_on: Fleet | None = None,
 ) -> Restored:
     """Restore `backup` for a cluster, into one folder under `data` for each host that runs a control site.
 
@@ -136,10 +150,10 @@ def restore_cluster(
                 f"{since.last_s:.0f} s to {now_s:.0f} s; check this machine's clock. If this cluster was "
                 f"made anew, write `starts = {starts.isoformat(timespec='seconds')}` in that file, and restore again"
             )
-        restored = _fill(backup, bundle.fleet, sites, now_s, keep_tokens, since, left)
+        restored = _fill(backup, bundle.fleet, sites, now_s, keep_tokens, since, left, ran_on)
         renewed = credentials.renew_for_restore(bundles_folder)
         issued = (file.parent for file in bundles_folder.glob(f"{credentials.HOSTS}/*/{credentials.CLUSTER}"))
-        give_notice(issued, bundle.fleet, since.later.carried().records)
+        give_notice(issued, bundle.fleet, restored_notice(bundle.fleet, since.later.carried().records, now_s))
         for host in set(hosts.values()):
             prepare_restored_host(draft / host, renewed, now_s)
     return replace(restored, hosts=tuple(dict.fromkeys(hosts.values())))
@@ -185,12 +199,15 @@ def _fill(
     keep_tokens: Collection[str],
     since: Since,
     left: Leftovers,
+    ran_on: Fleet | None,
 ) -> Restored:
     """Write the backup's job archive, initial records and products into the control sites' `folders`.
 
     Every site gets the whole archive and the records. Each product goes to the sites at which it belongs.
     """
     kept, dropped = _choose_tokens(backup.tokens(), keep_tokens)
+    carried = since.later.carried()
+    last_file = lost_world_entry(carried.records, left.nodes, fleet, backup.manifest.mission_s, ran_on)
     sites = _Sites(fleet, {site: SqliteDisk(folder) for site, folder in folders.items()}, since)
     for jobs in chain(backup.segments(), _in_segments(backup.recent_jobs())):
         own_records = (job for job in jobs if not job.history.record.removed)
@@ -208,11 +225,8 @@ def _fill(
     head = Head(
         sites.segments, first_cursor + len(tombstones), next_era(since.eras, time.time()), since.horizon
     )
-    carried = since.later.carried()
     records = carried.records | {HEAD: encode(head), **initial_records(kept), **sites.digests}
-    records |= records_of(since.later.trail())
-    if LAST_FILE not in records:
-        records |= lost_world_entry(left.nodes, fleet, backup.manifest.mission_s)
+    records |= records_of(since.later.trail()) | last_file
     records[BACKED_UP] = encode(backup.manifest.mission_s)
     records = appending(_restoring(backup, now_s, kept, since), records)
     sites.close(head.era)

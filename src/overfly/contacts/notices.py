@@ -1,7 +1,7 @@
 """The files by which the leader tells hosts of the fleet's versions. They lie beside the contact tables.
 
 A notice is for what a host does on its own account: it has tables made, and its radios and cameras stand in for the
-world. No core reads one, so a satellite still hears of a version only through contacts.
+world. No core reads the leader's, so a satellite still hears of a change only through contacts.
 """
 
 import os
@@ -19,6 +19,8 @@ COMMITTED = "committed.notice"
 COMING = "coming.notice"
 """Has the versions that the leader is about to commit or to try."""
 NOTICES = COMING, COMMITTED
+RESTORED = "restored.notice"
+"""Has the versions that a restore puts on the satellites' new disks. No leader writes it."""
 
 
 class Notice(Extensible, frozen=True):
@@ -67,3 +69,10 @@ class NoticeFile:
             draft.parent.mkdir(parents=True, exist_ok=True)
             draft.write_bytes(zlib.compress(codec.encode(notice), 0))  # This only adds a checksum.
             draft.replace(self.path)
+
+
+def take_restored(notice: Notice, folder: Path, fleet: Fleet) -> None:
+    """Have a host go by the versions of a restore, unless a leader has told it of any."""
+    if notice.versions and not (folder / COMMITTED).exists():
+        for name in (RESTORED, COMMITTED):
+            NoticeFile(folder / name, fleet).write(notice)

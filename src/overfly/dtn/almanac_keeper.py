@@ -33,6 +33,8 @@ class AlmanacKeeper:
         self._kept, self._is_first_kept = Almanac(), False
         self._heard_s: dict[int, float] = {}
         self._set_aside: list[str] = []
+        self.restored: tuple[FleetVersion, ...] = ()
+        """What a restore puts on this node's first disk. Only the driver can know that."""
 
     def heard_s(self, number: int) -> float:
         """Return since when this node has had a version or a later one, or infinity if it has not."""
@@ -55,7 +57,7 @@ class AlmanacKeeper:
                     self._note(int(key), heard_s)
                     continue
             disk.delete(_VERSIONS, key)
-        self._take(Almanac([carried]) if carried else self._kept)
+        self._take(Almanac([carried] if carried else self._kept.versions or self.restored))
         self.keep()
         self._keep_first()
 

@@ -17,7 +17,7 @@ from overfly.model import codec
 from overfly.model.almanac import Almanac, FleetVersion, basis_of
 from overfly.model.carry_over import carried_over, orbit_digests
 from overfly.model.fleet import Fleet
-from overfly.model.ports import Entry, Records
+from overfly.model.ports import Records
 from overfly.model.roster import RosterChange
 from overfly.model.timeline import spliced
 from overfly.model.trail import AnyEntry
@@ -39,21 +39,25 @@ class Recovered(NamedTuple):
 
 
 async def read_outlook(records: Records, fleet: Fleet) -> Outlook:
-    return await _outlook(
-        records, fleet, [one async for one in read_all(records, prefix_of(fleet), _VERSIONS_PER_READ)]
-    )
+    entries = [one async for one in read_all(records, prefix_of(fleet), _VERSIONS_PER_READ)]
+    entries += filter(None, [await records.get(_key_of(fleet, "planned"))])
+    return _outlook(fleet, {one.key: one.value for one in entries})
 
 
 async def read_with_ended(
     records: Records, fleet: Fleet, now_s: float, *, has_served_before: bool = False
 ) -> Recovered:
+    values = {one.key: one.value async for one in read_all(records, VERSION, _VERSIONS_PER_READ)}
+    return recovered(values, fleet, now_s, has_served_before=has_served_before)
+
+
+def recovered(
+    values: Mapping[str, bytes], fleet: Fleet, now_s: float, *, has_served_before: bool = False
+) -> Recovered:
     """Earlier releases kept the ended versions. If one of those `has_served_before` on this file, they stay ended."""
-    every = [one async for one in read_all(records, VERSION, _VERSIONS_PER_READ)]
-    entries = [one for one in every if _KEY.fullmatch(one.key)]
-    outlook = await _outlook(records, fleet, [one for one in entries if one.key.startswith(prefix_of(fleet))])
-    values = {one.key: one.value for one in every}
-    outlook = outlook._replace(filed=_digests_in(values.get(_key_of(fleet, "filed"))))
-    ended = {one.key: one.value for one in entries if _KEY.sub(r"\1/", one.key) != prefix_of(fleet)}
+    entries = {key: values[key] for key in sorted(filter(_KEY.fullmatch, values))}
+    outlook = _outlook(fleet, values)._replace(filed=_digests_in(values.get(_key_of(fleet, "filed"))))
+    ended = {key: value for key, value in entries.items() if _KEY.sub(r"\1/", key) != prefix_of(fleet)}
     stems = sorted({_KEY.sub(r"\1", key) for key in ended}, key=partial(_age_of, ended))
     has_own, retired = outlook.almanac.versions or outlook.waiting, set[str]()
     for stem in stems:
@@ -105,10 +109,17 @@ def _digests_in(record: bytes | None) -> dict[str, int]:
     return codec.decode(record, dict[str, int]) if record else {}
 
 
-async def _outlook(records: Records, fleet: Fleet, versions: list[Entry]) -> Outlook:
-    outlook = Outlook(fleet, Almanac([codec.decode(entry.value, FleetVersion) for entry in versions]))
-    entry = await records.get(_key_of(fleet, "planned"))
-    drafts = _waiting_in(entry.value) if entry else []
+def versions_in(values: Mapping[str, bytes], fleet: Fleet) -> list[FleetVersion]:
+    prefix = prefix_of(fleet)
+    return [codec.decode(values[key], FleetVersion) for key in sorted(values) if key.startswith(prefix)]
+
+
+def _outlook(fleet: Fleet, values: Mapping[str, bytes]) -> Outlook:
+    outlook, planned = (
+        Outlook(fleet, Almanac(versions_in(values, fleet))),
+        values.get(_key_of(fleet, "planned")),
+    )
+    drafts = _waiting_in(planned) if planned else []
     if drafts and not drafts[0].number:
         return outlook._replace(waiting=_migrated(outlook, drafts))
     return outlook._replace(waiting=drafts[0] if drafts else None)

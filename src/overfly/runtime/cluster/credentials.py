@@ -34,6 +34,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
+from overfly.contacts.notices import COMMITTED
 from overfly.model.almanac import basis_of
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.endpoints import ENDPOINTS, Endpoints
@@ -43,6 +44,7 @@ from overfly.model.file_description import WorldDescription, difference
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.runtime.cluster.file import Cluster, Host, JoinedHost, check_cluster, cluster_text, read_cluster
+from overfly.runtime.cluster.ipn_numbers import require_unused_numbers
 from overfly.runtime.cluster.placement import place_again
 from overfly.runtime.durable import replacing_files, write_durably
 from overfly.runtime.etcd.owner import Owner
@@ -209,6 +211,11 @@ def update(
             f"{folder / CLUSTER}: {changed}, which would make mission time jump; give it its earlier value, "
             "or make a new cluster with `overfly cluster init`"
         )
+    # The operator's own files may have been edited, so the hosts' copies say what the cluster has run on.
+    issued = [path.parent for path in sorted(folder.glob(f"{HOSTS}/*/{CLUSTER}"))] or [folder]
+    if fleet.settings.first_ipn:
+        joined = {node for one in (folder, *issued) for node in read_cluster(one / CLUSTER).places}
+        require_unused_numbers(fleet, load_fleet(issued[0] / FLEET), joined, fleet_path)
     if basis_of(fleet) != basis_of(old):  # The fleet begins again at its first version.
         hosts = (Host(one.name, one.address, one.first_port, one.nodes) for one in cluster.joined)
         cluster = replace(cluster, hosts=(*cluster.hosts, *hosts), joined=())
@@ -220,6 +227,8 @@ def update(
         _require_issuable(folder, fleet, cluster)
         require_idle()
         _keep_earlier(folder)
+    for notice in folder.glob(f"{HOSTS}/*/{COMMITTED}") if basis_of(fleet) != basis_of(old) else ():
+        notice.unlink()  # A restore's versions have ended, and must not come back with the old file.
     return _issue(folder, fleet_path, cluster, token, may_have_run=True, all_named=bundle.has_named_all)
 
 

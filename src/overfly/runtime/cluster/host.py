@@ -22,12 +22,11 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from overfly.aio.duties import start_duty
-from overfly.contacts.notices import COMMITTED, NoticeFile
+from overfly.contacts.notices import COMMITTED, NoticeFile, take_restored
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
 from overfly.model.fields import suggestion
 from overfly.model.file_description import WorldDescription, difference
-from overfly.model.fleet import Fleet
 from overfly.model.own_files import refuse_taken
 from overfly.model.timeouts import SAMPLE_WALL_S, SILENT_WALL_S
 from overfly.processes.parallel import usable_cores
@@ -55,6 +54,7 @@ from overfly.runtime.migrations.keys import maker_keys
 from overfly.runtime.node.database import DATABASE
 from overfly.runtime.node.site_folder import adopt_site, check_site, name_site
 from overfly.runtime.same_world import describe_file, describe_world
+from overfly.runtime.shipping.stock import drop_tables
 from overfly.runtime.stats import Stat
 from overfly.security.trust import planning_name
 from overfly.workloads.faults import read_faults, read_variation
@@ -136,19 +136,17 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
         for name in names:
             maker_keys(deployment, name)  # Otherwise its node would fail at every start.
         take_over(data, replace(deployment, token=bundle.token if bundle.has_token else ""), names)
-        _take_notice(bundle_folder / COMMITTED, folders.contacts / COMMITTED, bundle.fleet)
+        take_restored(
+            NoticeFile(bundle_folder / COMMITTED, bundle.fleet).read(), folders.contacts, bundle.fleet
+        )
+        if left and left.world != world:
+            drop_tables(folders.contacts)
         supervisor = Supervisor(deployment, names, bundle.cluster.speed, start_s)
         for site in set(left.busy if left else ()) & set(bundle.fleet.sites):
             supervisor.stats[site, Stat.JOBS] = 1
         injector = Injector(supervisor, faults, folders.open_events(f"_injector.{own.name}"))
         running = _HostRun(bundle, world, supervisor, data, folders.open_events(f"_host.{own.name}"))
         until_signalled(running.run(injector, options.keep_mb, on_ready))
-
-
-def _take_notice(issued: Path, own: Path, fleet: Fleet) -> None:
-    """Go by the versions that a restore has put into the bundle, until a leader tells of any."""
-    if issued.exists() and not own.exists():
-        NoticeFile(own, fleet).write(NoticeFile(issued, fleet).read())
 
 
 def _refuse_sites_left_behind(bundle: HostBundle, folders: Folders) -> None:

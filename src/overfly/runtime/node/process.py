@@ -26,6 +26,7 @@ from overfly.api import answer_relayed, make_api
 from overfly.api.backups import backup_routes
 from overfly.api.metrics import Metrics
 from overfly.api.operators import operator_routes
+from overfly.contacts.notices import RESTORED, NoticeFile
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.network.inbox import Inbox
 from overfly.ground.site import SiteCore, site_core, station_core
@@ -267,6 +268,9 @@ class NodeProcess:
             )
             start_duty(self._stand_in.run(core.membership.stand_in, addresses, is_cut))
         core.is_first_start = not self._stats[name, Stat.BEFORE_S]
+        if core.is_first_start and not on_ground:
+            restored = NoticeFile(self._deployment.folders.contacts / RESTORED, self._fleet)
+            core.almanac_keeper.restored = restored.read().versions
         core.start()
         host.follow_world()
         await host.radio.start(core)

@@ -1,6 +1,7 @@
 """Where a host keeps the contact plan, and the files beside it by which its processes tell each other what to make."""
 
 import hashlib
+import shutil
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -24,6 +25,12 @@ def published_plan(fleet: Fleet, folder: Path) -> ContactPlan:
     return ContactPlan(
         fleet, folder, published_as=hashlib.sha256(codec.encode_sorted(world)).hexdigest()[:16]
     )
+
+
+def drop_tables(folder: Path) -> None:
+    """Delete the tables of all worlds. A keeper drops only those of its own, so a stop would leave some for ever."""
+    for world in folder.glob("*/"):
+        shutil.rmtree(world, ignore_errors=True)
 
 
 class Stock:

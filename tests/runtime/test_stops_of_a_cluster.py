@@ -1,0 +1,70 @@
+"""A stop gives no `ipn:` number to a second node, and leaves no contact tables of the earlier world."""
+
+from datetime import UTC, datetime
+from pathlib import Path
+from unittest.mock import Mock
+
+import pytest
+
+from overfly.model.errors import InputError
+from overfly.model.fleet_file import load_fleet
+from overfly.runtime.cluster import credentials
+from overfly.runtime.cluster.file import Cluster, Host
+from overfly.runtime.cluster.host import HostOptions, host, host_folders, prepare_restored_host
+from overfly.runtime.cluster.placement import place
+from overfly.runtime.shipping.stock import published_plan
+from tests.backup.test_roster import WouldStart
+from tests.fleets import SMALL
+
+
+def write_fleet(path: Path, stations: str, first_ipn: int = 100) -> Path:
+    """The fleet has one more station for each letter of `stations`."""
+    more = "".join(f'{{ name = "{name}", lat = 1, lon = 2, antennas = 1 }},' for name in stations)
+    text = SMALL.read_text().replace("]\n\n[satellite]", f"{more}]\n\n[satellite]")
+    path.write_text(f"{text}\n[overfly]\nfirst_ipn = {first_ipn}\n")
+    return path
+
+
+def found(folder: Path, stations: str) -> credentials.HostBundle:
+    file = write_fleet(folder / "first.toml", stations)
+    hosts = place(load_fleet(file), [Host(f"h{i}", f"127.0.0.{i + 1}") for i in range(6)])
+    return credentials.create(folder / "bundles", file, Cluster(2, datetime.now(UTC), hosts))
+
+
+@pytest.mark.parametrize("stations", ["b", "a", "ba", "cab"])
+@pytest.mark.parametrize("file", ["new.toml", "bundles/fleet.toml"])
+def test_a_stop_gives_no_node_the_number_of_another(tmp_path: Path, stations: str, file: str) -> None:
+    old = found(tmp_path, "ab")
+    unused = 1 + max(map(old.fleet.ipn_number, old.fleet.names))
+    with pytest.raises(InputError, match=f"set `first_ipn` to {unused} or more"):
+        credentials.update(old.folder, write_fleet(tmp_path / file, stations))
+    new = credentials.update(old.folder, write_fleet(tmp_path / file, stations, unused)).fleet
+    assert min(map(new.ipn_number, new.names)) == unused
+
+
+@pytest.mark.parametrize(
+    ("stations", "is_refused"), [("a", False), ("ab", False), ("abc", False), ("acb", True)]
+)
+def test_a_node_that_has_joined_keeps_its_number(tmp_path: Path, stations: str, is_refused: bool) -> None:
+    old, joined = found(tmp_path, "a"), write_fleet(tmp_path / "joined.toml", "ab")
+    credentials.add_host(old.folder, Host("more", "127.0.0.9"), joined)
+    file = write_fleet(tmp_path / "new.toml", stations)
+    if is_refused:
+        with pytest.raises(InputError, match="first_ipn"):
+            credentials.update(old.folder, file)
+    else:
+        assert credentials.update(old.folder, file).fleet.ipn_number("a") == old.fleet.ipn_number("a")
+
+
+@pytest.mark.parametrize("stations", ["a", "ab"])
+def test_a_host_keeps_its_tables_only_in_the_same_world(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, stations: str
+) -> None:
+    old, data = found(tmp_path, "a"), tmp_path / "data"
+    published_plan(old.fleet, host_folders(data).contacts).blocks(0, 1)
+    prepare_restored_host(data, old, 0)
+    credentials.update(old.folder, write_fleet(tmp_path / "new.toml", stations))
+    monkeypatch.setattr("overfly.runtime.cluster.host.Supervisor", Mock(side_effect=WouldStart))
+    with pytest.raises(WouldStart):
+        host(old.folder / "hosts/h5", data, HostOptions((), None, 1, False), print)
+    assert any(data.rglob("*.table")) == (stations == "a")

@@ -26,6 +26,7 @@ from overfly.api import answer_relayed, make_api
 from overfly.api.backups import backup_routes
 from overfly.api.metrics import Metrics
 from overfly.api.operators import operator_routes
+from overfly.api.right_clock import with_right_clock
 from overfly.contacts.notices import RESTORED, NoticeFile
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.network.inbox import Inbox
@@ -33,7 +34,6 @@ from overfly.ground.site import SiteCore, site_core, station_core
 from overfly.ground.station import StationCore
 from overfly.ground.workers import workers_wanted
 from overfly.model.errors import Unavailable
-from overfly.model.overruns import log_overrun
 from overfly.model.timeouts import ROUND_WALL_S, STUCK_WALL_S
 from overfly.planning.moves import Proposer
 from overfly.processes.forks import fork
@@ -242,7 +242,7 @@ class NodeProcess:
         tokens = Tokens(host.records, self._deployment.token, now=host.now)
         routes = operator_routes(core, self._contacts, metrics)
         api = make_api(core.service, tokens, backup_routes(core, self._deployment.fleet_id), *routes)
-        self._api = await answer_relayed(api, relay, host.crash)
+        self._api = await answer_relayed(with_right_clock(api, core.membership), relay, host.crash)
 
     async def _live(self, host: ProcessHost, core: SatelliteCore | StationCore) -> None:
         await self._start(host, core)
@@ -250,11 +250,18 @@ class NodeProcess:
 
     async def _start(self, host: ProcessHost, core: SatelliteCore | StationCore) -> None:
         name = self._name
-        report = partial(log_overrun, host.log, name)
         host.clock.notice_freezes(ROUND_WALL_S)
         count, on_ground = partial(self._count, Stat.LAGS), self._fleet.is_station(name)
         settings, has_slots = self._fleet.settings, name in self._fleet.working_stations
-        OverrunWatch(host.clock, settings, core.jobs, report, count, on_ground=on_ground, has_slots=has_slots)
+        OverrunWatch(
+            host.clock,
+            settings,
+            core.jobs,
+            core.note_overrun,
+            count,
+            on_ground=on_ground,
+            has_slots=has_slots,
+        )
         if isinstance(host, StationProcessHost) and isinstance(core, StationCore):
             self._inbox = Inbox(
                 core.read, core.handle, host.now, time.monotonic, asyncio.get_running_loop().call_soon

@@ -59,7 +59,8 @@ class ConnectionLimit:
         """
         self.discard(connection)
         if len(self._caller_of) >= self._limit:
-            oldest = next(iter(max(self._those_who_give_way(), key=len)))
+            connections = max(self._those_who_give_way(), key=len)
+            oldest = next(iter(connections))
             self.discard(oldest, has_ended=True)
             # Whoever reads the socket then finds it ended, even in the middle of a handshake, and closes it.
             with suppress(OSError):

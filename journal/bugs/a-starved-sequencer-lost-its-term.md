@@ -19,5 +19,10 @@ With 7% or 3.7% it kept its term, turned jobs away, and delivered the rest, and 
 **What remains.** The runs do not show a cure. With both fixes there were still 8 needless elections, but other work then left the sequencer only 0.8% of a core, and starved its stand-in and etcd too.
 Such a host cannot be told from a paused one. In every run no job failed, and admission was back within 20 s of the starving's end. Nothing was played at ten times Kestrel, and no run was checked, so K53 is untested.
 
-At speed 1000 on three cores, satellites missed 16,000 contacts, and admitted jobs failed. Their deadlines run on while no satellite can meet a window. That is not fixed.
-`tests/known_issues/test_slow_hosts.py` shows both.
+At speed 1000 on three cores, satellites missed 16,000 contacts, and admitted jobs failed. That is [partly fixed](lagging-satellites-used-up-a-jobs-tries.md).
+
+**Why no rule can spare a site that does not run.** Take two runs that are the same until a leader's last heartbeat. In one its host is then paused for good,
+and in the other it gives none of the site's processes a turn for a time T. Until T, the other sites receive the same messages in both, so they act alike.
+In the first run they must elect a leader and repair its jobs within some bound, since a majority is up. So they do in the second too, whenever T is longer than
+that bound. This is the usual limit of failure detectors (Chandra and Toueg, 1996). A longer bound makes every real failure cost as much more. The election
+is safe, since the old leader's writes are fenced. `tests/known_issues/test_slow_hosts.py` and `test_lags.py` show the needless election and the needless repairs.

@@ -6,14 +6,25 @@
 
 **Cause.** What had been accepted was kept only in memory.
 
-**Fix.** A reader accepts no bundle that was sent before it began. A note on its disk would not do, since the disk may be old or empty.
+**A fix that we took out.** A reader accepted no bundle that was sent before it began. That compared two hosts' clocks, so a sender that was ahead could
+still be replayed. It also dropped every honest bundle that was on its way during a restart or a change of leader.
 
-**What is left.** If the sender's clock is further ahead than the bundle's way and the restart take together, the bundle seems to be from after the
-restart. `tests/known_issues/test_security.py` shows that.
+**Fix.** A satellite has each signature on its disk before it obeys, and forgets it once it is six hours old by both ends' clocks. A leader notes in the
+records how far it has read each satellite's telemetry, by that satellite's own times. The note goes with its next batch of writes, or within half a second.
 
-**Test.** `test_a_satellite_takes_no_control_bundle_twice` and the next test in `tests/simulation/test_signatures.py`.
+**What is left.** A satellite whose disk is erased, rolled back or damaged can take a command once more, which the first fix prevented. So can a leader take
+the telemetry of its predecessor's last half second, if that led to no saved plan. Such a reader is in the same state whether the bundle had been delivered or
+is only late. So any rule either takes the replay or drops the honest bundle. We take it, as every simulation does, since those sign nothing.
+`tests/known_issues/test_security.py` shows the satellite's case.
 
-**Cost.** Commands and telemetry that are on their way at a restart or a change of leader are lost, as messages may be anyway. A simulation signs
-nothing, so 100 seeds of the swarm were played with keys, with and without the rule. All kept every promise, and eight jobs failed either way. With
-the rule 282 of 2,719 admitted jobs were late, and without it 220 of 2,666. The first 40 seeds had equal totals, and most of the difference is seed
-1458000051, which admitted 65 more jobs and had 49 more late. Why it did was not traced.
+**Tests.** `test_a_satellite_takes_no_control_bundle_twice` and those after it in `tests/simulation/test_signatures.py`.
+
+**Cost.** A satellite syncs its disk once for each command. The records have one small key for each satellite. The first 100 seeds of all families of the
+swarm were played with keys:
+
+| rule | admitted | late | failed |
+|---|--:|--:|--:|
+| by the clocks | 3,422 | 312 | 13 |
+| by what is durable | 3,411 | 283 | 14 |
+
+With the new rule, seed 200000093 left a piece on six satellites for three hours. It passes without keys, and why it differs was not traced.

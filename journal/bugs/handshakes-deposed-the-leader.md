@@ -13,4 +13,10 @@ another address than the analyst's, the term held and all 60 jobs were admitted,
 
 **Test.** `test_an_address_gets_few_handshakes_unless_they_lead_to_credentials` in `tests/security/test_connections.py`.
 
-**Cost.** A new connection from the same address as a flood waits behind it. Many addresses together still get many shares.
+**Cost.** A new connection from the same address as a flood waits behind it.
+
+**Many addresses** at first got a share each, and pushed an honest caller's connections out at the limit. Addresses that have never shown credentials at a
+port now share 120 handshakes a second, and give way first: `test_many_addresses_share_few_handshakes_and_keep_no_member_out`. That was not played on real processes.
+
+**What is left.** Before its first handshake, nothing tells an honest address from those of the flood. So a newcomer waits among them and may be pushed out,
+and every caller is new to a node that has just started. `tests/known_issues/test_security.py` shows that.

@@ -7,14 +7,18 @@ A page from the stranger could read it from the tab too.
 
 **Cause.** Over plain HTTP nothing shows who listens, and the token outlasts the run.
 
-**Fix.** The first answer gives a session, which only that run accepts, and the client sends only that from then on. The tab keeps no token. After a
-restart the Python client makes the next session from its token without sending it. That works only if the fleet has all the same ports, or a stranger
-at one could pass the calls on.
+**Fix.** Clients send a session, which only one run accepts. The console gets it with its first answer, and the tab keeps no token.
 
-**What is left.** `curl`, and a new client's first call, send the token itself, as the contract has it. The fleet is not running then, so only TLS can
-protect them. `tests/known_issues/test_security.py` shows that.
+The Python client at first did the same, and so still sent its token in its first call. It also got 401 everywhere once any port had moved. It now makes
+its own sessions, by encrypting the token with the token's hash, which only the fleet has. A session names the run and the port that was called. The fleet
+remembers the ports that it has left, and refuses sessions for those, so a stranger there can pass nothing on. Any other port is taken for the user's own proxy.
 
-**Test.** `tests/api/test_sessions.py`, and `test_over_plain_http_the_tab_sends_its_token_once_and_keeps_it_nowhere` in
+**What is left.** `curl` sends the token itself, as the contract has it, and so does the console at a sign-in. No process is left to hold the port, and the
+token must work at the next start, so only TLS can protect them. A restored fleet does not know the original's ports. A stranger at one of those could pass
+a new client's session on to it, for as long as that run lasts.
+
+**Tests.** `tests/api/test_sessions.py`, and `test_over_plain_http_the_tab_sends_its_token_once_and_keeps_it_nowhere` in
 `tests/cluster/test_console.py`.
 
-**Cost.** The console asks for the token again after each restart. A client with only URLs must be made anew if a site's port has changed.
+**Cost.** The console asks for the token again after each restart. Over plain HTTP, a client with only URLs sends its first call twice, and cannot call
+a fleet of an earlier release.

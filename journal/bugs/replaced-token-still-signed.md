@@ -10,11 +10,13 @@
 their disks, and only those hold under the old key. Commands are sealed anew when they are sent. A folder that has kept an old token is treated so at
 its next start.
 
-**What is left.** In a cluster nobody sees all disks. A site there takes marks under its last key until it starts once more, since a forged one cannot
-be told from one that proves a loss. A member with new credentials and the old token can so stop the sites. `tests/known_issues/test_security.py`
-shows that.
+**In a cluster** nobody sees all disks. At first a site took any mark under its last key until it started once more, so a member with the old token could
+stop the sites. Such a mark now counts only if the site's records have it, or a site's own disk shows it. It can so vouch for records, but prove no loss.
+Old disks are still found at the start, because no plain station vouches for them, or most doubt them.
 
-**Test.** `tests/runtime/test_new_token.py`.
+**Tests.** `tests/runtime/test_new_token.py`, `test_marks_under_a_replaced_key_keep_sites_waiting_only_if_most_stations_have_them`, and
+`test_a_new_first_token_hides_no_old_disks_and_keeps_no_sound_ones_waiting`.
 
 **Cost.** `state.json` has a hash for each thing that is endorsed. A piece or mark that only an unreadable or absent disk has at the change no longer
-counts.
+counts. If most sites of a cluster are rolled back in the very stop that replaces the token, no satellite, and no minority of the plain stations
+against one that vouches, can show that.

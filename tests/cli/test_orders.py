@@ -28,12 +28,14 @@ from overfly.model.job_format import GEOTIFF
 from overfly.model.listing import Query
 from overfly.model.own_files import PRODUCT_SIGNS
 from overfly.model.performance import Comparison
+from overfly.model.sessions import Session
 from overfly.orders.areas import Tile
 from overfly.orders.order import Order, Part
 from overfly.orders.recipes import DEFAULT_TERMS, Look, Terms, job_over
 from overfly.runtime.node.operator_log import OPERATOR_LOG, OperatorLog
 from tests.fleets import EXAMPLES
 
+TOKENS = b"secret", b"others"
 JOB = str(EXAMPLES / "job.json")
 ORDER = ("order", "change", "--aoi", EXAMPLES / "port.geojson")
 MISSED = Failure("missed_contact", ("a-003", "a-004"), "a-004", 100, 130)
@@ -56,7 +58,9 @@ class Cut(bytes):
 class Site(BaseHTTPRequestHandler):
     def answer(self):
         self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        self.server.seen.append((self.command, self.path, self.headers["Authorization"]))
+        session = Session.parse(self.headers["Authorization"].removeprefix("Bearer "))
+        token = b"".join(session.token(hashlib.sha256(it).digest()) or b"" for it in TOKENS)
+        self.server.seen.append((self.command, self.path, f"Bearer {token.decode()}"))
         code, body = self.server.script.pop(0)
         self.send_response(code)
         if isinstance(body, dict) and "retry_after_s" in body:

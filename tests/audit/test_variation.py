@@ -171,6 +171,18 @@ def test_a_slow_step_is_in_the_way_until_the_steps_that_it_pushed_back_have_run(
         draft.breaks(Rule.LATE, "was not logged while what it names was in the way")
 
 
+@pytest.mark.parametrize("is_capture", [False, True])
+def test_a_step_that_was_cut_short_passes_a_slow_steps_delay_on(draft: Draft, is_capture: bool) -> None:
+    slow_down(draft)
+    make_late(draft)
+    draft.log(280, WORKER, "abandoned", job="j", start=245, end=280, is_capture=is_capture)
+    held_up(draft, 308, SLOW_STEP)
+    if is_capture:
+        draft.breaks(Rule.LATE, "was not logged while what it names was in the way")
+    else:
+        draft.passes()
+
+
 @pytest.mark.parametrize(
     ("at_s", "node", "dropped", "is_excuse"),
     [

@@ -81,6 +81,16 @@ def test_a_withdrawn_capture_leaves_a_later_booking_its_time_to_turn() -> None:
     assert starts_s(b, "captured") == {"booked later": 117}
 
 
+def test_a_capture_that_was_told_late_takes_no_turn_from_one_whose_command_is_still_to_come() -> None:
+    b = Bench(fleet=AGILE)
+    b.until(100)
+    b.is_told(command(capture("told late", 80)))
+    b.until(110)
+    b.is_told(command(capture("on plan", 117, north_deg=-6, issued_s=5)))
+    b.until(200)
+    assert starts_s(b, "captured") == {"on plan": 117}
+
+
 def test_a_capture_is_taken_if_the_next_can_start_on_time_though_it_could_not_start_late() -> None:
     """The second target is where the camera points as the first capture ends, and moves away faster than it turns."""
     b = Bench(fleet=replace(FLEET, satellite=replace(FLEET.satellite, slew_deg_per_s=0.1, settle_s=1)))

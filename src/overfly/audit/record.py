@@ -17,6 +17,7 @@ import msgspec
 from msgspec import Struct
 
 from overfly.audit.events import (
+    Abandoned,
     Call,
     Computed,
     Disturbance,
@@ -107,7 +108,7 @@ class Events:
     removals_found: list[RemovalFound] = field(default_factory=list)
     """The removals that have reached the job records, whether a site has written or read them."""
     steps_at: dict[str, list[tuple[float, float]]] = field(default_factory=dict)
-    """The start and end of each processing step that each node has run."""
+    """The start and end of each processing step that each node has run, whether or not to its end."""
     end_s: float = 0.0
     """The time of the last event or call."""
 
@@ -118,6 +119,8 @@ class Events:
                 of_jobs.append(event)
                 if type(event) is Computed:
                     self.steps_at.setdefault(event.node, []).append((event.start, event.t))
+                elif type(event) is Abandoned and not event.is_capture:
+                    self.steps_at.setdefault(event.node, []).append((event.start, event.end))
             elif isinstance(event, Started):
                 self.starts.append(event)
             elif isinstance(event, FleetChanged):

@@ -142,14 +142,16 @@ class Election:
         host, first_tries = self._host, self._membership.first_tries
         while True:
             self._notice_end()
-            is_renewing = self._kept is not None
+            is_renewing, asked_s = self._kept is not None, host.now()
             self._compare_reach()
             try:
                 if self.leader is not None:
                     await self._confirm(self.leader)
                 elif self._membership.leader in (None, host.name) or self._outreached_term():
                     await self._campaign()
-            except (Deposed, Unavailable):
+            except (Deposed, Unavailable) as error:
+                if isinstance(error, Unavailable) or isinstance(error.__cause__, Unavailable):
+                    first_tries.missed_majority(asked_s)
                 first_tries.trouble(host.name)
                 if self._leader is not None:
                     self._leader.term.resign()

@@ -191,10 +191,16 @@ class Camera:
 
         A capture makes way for those that were booked later, since its own booking must have been withdrawn. If it has
         had to wait for a turn, it makes way for all.
+
+        A turn cannot be taken back, and another job's command may come only just before its capture. So a job that has
+        lost its slot, or has been given a later one, may not turn the camera meanwhile.
         """
         attitude, task, owner = self._attitude, execution.task, self._owner
         if attitude is None or task.target is None:
             return True
+        has_lost_slot = execution.start_s > task.start_s + ON_TIME_S and self.is_held_up(task)
+        if has_lost_slot or execution.start_s < task.start_s:
+            return False
         if (ready_s := attitude.ready_s(task.target, execution.start_s)) > execution.start_s:
             self._try_again(ready_s)
             return False

@@ -27,7 +27,7 @@ from typing import NamedTuple
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.ports import NamedClock
-from overfly.model.timeouts import PATIENCE_WALL_S, SILENT_WALL_S, STUCK_WALL_S
+from overfly.model.timeouts import LEADER_WALL_S, PATIENCE_WALL_S, SILENT_WALL_S, STUCK_WALL_S
 
 CLIENT_LISTENS_WALL_S = SILENT_WALL_S
 """A client waits at least this long for an answer. After that, it may have given up and sent its request again."""
@@ -94,6 +94,16 @@ class FirstTries:
         self._well_s[station] = (before_s, since_s) if since_s > before_s else (from_s, min(until_s, since_s))
         self._troubled_s[station] = self._host.now() if at_s is None else at_s
 
+    def missed_majority(self, asked_s: float) -> None:
+        """Record that the records have not answered a call made at `asked_s`.
+
+        A partition can be too short for heartbeats to show it. So unless a known fault explains the silence, the sites
+        at both of its ends count.
+        """
+        if not self.troubled_since(frozenset(), asked_s - LEADER_WALL_S * self.top_speed):
+            for site in self._sites:
+                self.trouble(site)
+
     def opened(self) -> None:
         """Record that a new fleet has its first leader. What came before was its first start, and no trouble."""
         self._troubled_s.clear()
@@ -136,10 +146,13 @@ class FirstTries:
         return max(0.0, earliest_s, until_s - STUCK_WALL_S * self.top_speed)
 
     def troubled_since(self, nodes: frozenset[str], time_s: float) -> set[str]:
-        """Return the stations that have had a fault since `time_s`, among `nodes` and the product sites."""
+        """Return the stations that have had a fault since `time_s`, among `nodes` and the product sites.
+
+        This station is named beside any plain one, since it may be the one that was cut off.
+        """
         troubled = {name for name, at_s in self._troubled_s.items() if at_s >= time_s}
         ours = {name for name in troubled if name in nodes or name in self._sites}
-        return ours.union(self._unheard())
+        return ours.union(self._unheard(), [self._host.name] if ours.difference(self._sites) else ())
 
     def _earliest_s(self, time_s: float) -> float:
         """Return the earliest time at which a client that is still retrying at `time_s` can have made its first try."""

@@ -154,6 +154,14 @@ class FleetWatch:
     def _node_changed(self, node: str) -> None:
         self._shards.send_all(said.NodeChanged(node))
 
+    def _note_silence(self, station: str) -> None:
+        """A site that misses only a plain station still serves its clients, so none of their tries is lost."""
+        membership = self._state.membership
+        if station in self._state.fleet.sites or membership.has_just_woken:
+            membership.missed(station, membership.heard_s(station))
+        else:
+            membership.first_tries.trouble(station, since_s=membership.heard_s(station))
+
     async def watch(self) -> None:
         """Watch for silent stations and for nodes that are overdue, and ask avoided satellites for a report."""
         state, unreachable, probe_due_s = self._state, set[str](), dict[str, float]()
@@ -173,7 +181,7 @@ class FleetWatch:
             for station in sorted((before - unreachable) & state.fleet.working_stations):
                 self._node_changed(station)  # It may be back with data, or owed a command.
             for station in unreachable:
-                state.membership.missed(station, state.membership.heard_s(station))
+                self._note_silence(station)
             now_s = state.now_s
             for node in state.publish(OverdueGivenUp(now_s)):
                 self._node_changed(node)

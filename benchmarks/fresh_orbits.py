@@ -7,6 +7,7 @@ import argparse
 import tempfile
 import time
 from datetime import timedelta
+from functools import partial
 from pathlib import Path
 from random import Random
 
@@ -14,9 +15,11 @@ from msgspec.structs import replace
 
 from benchmarks.harness import add_fleet, add_seed
 from overfly.audit.check import check
+from overfly.contacts.plan import ContactPlan, Span
 from overfly.ground.records.schema import VERSION
 from overfly.model import codec
 from overfly.model.almanac import FleetVersion
+from overfly.model.fleet_file import load_fleet
 from overfly.simulation.run import Simulation, infrequent_gc
 from overfly.workloads.generate import make_workload
 from overfly.workloads.scenario import Scenario
@@ -25,9 +28,14 @@ from overfly.workloads.workload import write_workload
 DAY_S, NOTICE_S = 86_400, 1800
 
 
+def _is_spent(flown: set[Span], span: Span) -> bool:
+    return span.last < max(flown).last and span not in flown
+
+
 def play(scenario: Scenario, days: int, seed: int, keep: Path | None) -> bool:
     """Return whether each satellite ends up in the orbit that it was given last."""
-    simulation, rng = Simulation(scenario, seed), Random(seed)
+    contacts = ContactPlan(load_fleet(scenario.fleet_path), scenario.out.with_name("contacts"))
+    simulation, rng = Simulation(scenario, seed, contacts=contacts), Random(seed)
     world, timeline = simulation.world, simulation.world.timeline
     orbits, almanac = list(world.fleet.satellites), world.contacts.almanac
     drifts_s = [rng.uniform(-0.4, 0.4) for _ in orbits]
@@ -35,13 +43,13 @@ def play(scenario: Scenario, days: int, seed: int, keep: Path | None) -> bool:
     sites = [world.machines[site].core for site in world.fleet.sites]
 
     def run_until(time_s: float) -> None:
-        """The simulated world follows the versions that ground control has made."""
+        """The world follows ground control's versions. It squashes none, since its past is recorded."""
         while timeline.now_s < time_s:
             timeline.run_until(min(time_s, timeline.now_s + 1))
             if (
                 latest := max((site.almanac for site in sites), key=lambda one: one.latest)
             ).latest > almanac.latest:
-                almanac.set(latest.versions)
+                almanac.hear(latest.after(almanac.latest))
 
     for day in range(days):
         began_s = time.process_time()
@@ -54,6 +62,9 @@ def play(scenario: Scenario, days: int, seed: int, keep: Path | None) -> bool:
             while not answer.done:
                 run_until(timeline.now_s + 1)
             assert answer.result().code == 201, answer.result()
+        # The record is written from the blocks as they were flown, which would be slow to mend again.
+        flown = {world.contacts.span_of(block, block) for block in contacts.block_numbers(0, timeline.now_s)}
+        contacts.discard(partial(_is_spent, flown))
         records = {entry.key: entry.value for entry in world.cluster.changed(VERSION, 0)}
         print(
             f"day {day + 1}: {2 * len(orbits) * (day + 1):,} updates, version {almanac.latest}, "

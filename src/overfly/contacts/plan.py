@@ -157,7 +157,7 @@ class ContactPlan:
         """
         tables = self.spans_for(start_s, end_s)
         numbers = sorted({*more, *(number for span in tables for number in range(span.first, span.last + 1))})
-        for spans in ([Span(n, n) for n in numbers], [self._span_of(n, n) for n in numbers], tables):
+        for spans in ([Span(n, n) for n in numbers], [self.span_of(n, n) for n in numbers], tables):
             if missing := [span for span in spans if not self._path(span).exists()]:
                 return missing
         return []
@@ -324,13 +324,13 @@ class ContactPlan:
 
     def _span(self, start_s: float, end_s: float) -> Span:
         numbers = self.block_numbers(start_s, end_s)
-        return self._span_of(numbers[0], numbers[-1])
+        return self.span_of(numbers[0], numbers[-1])
 
-    def _span_of(self, first: int, last: int) -> Span:
+    def span_of(self, first: int, last: int) -> Span:
         return Span(first, last, self.almanac.plan_digest_at((last + 1) * self._block_s + self.longest_s))
 
     def _block(self, block: int) -> ContactTable:
-        span = self._span_of(block, block)
+        span = self.span_of(block, block)
         return (self._blocks if span.versions == FIRST_DIGEST else self._mended_blocks).get(span, self._load)
 
     def _load(self, span: Span) -> ContactTable:

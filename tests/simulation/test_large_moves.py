@@ -11,16 +11,11 @@ from tests.contacts.test_mending import assert_legal
 from tests.new_orbits import Shift
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_outages import answer, service
+from tests.simulation.test_passes import _without_crosslinks  # noqa: F401
 from tests.simulation.test_schedules import denial
 from tests.simulation.test_timelines import Flight
-from tests.swarm.fleets import ALL_SHAPES, SHAPES
 
 HOUR_S = 3600
-
-
-@pytest.fixture(autouse=True)
-def _without_crosslinks(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setitem(ALL_SHAPES, "no-crosslinks", SHAPES["sparse"]._replace(terminals=0))
 
 
 @pytest.mark.parametrize("is_triggered", [True, False])

@@ -21,17 +21,13 @@ from tests.new_orbits import Shift
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_fleet_files import inherit, start_on, store_mb
 from tests.simulation.test_outages import answer, service
+from tests.simulation.test_passes import _without_crosslinks  # noqa: F401
 from tests.simulation.test_refits import draft_of, with_stores
 from tests.simulation.test_setbacks import submit
 from tests.simulation.test_timelines import Flight
-from tests.swarm.fleets import ALL_SHAPES, SHAPES
+from tests.swarm.fleets import ALL_SHAPES
 
 HOUR_S = 3600
-
-
-@pytest.fixture(autouse=True)
-def _without_crosslinks(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setitem(ALL_SHAPES, "no-crosslinks", SHAPES["sparse"]._replace(terminals=0))
 
 
 @pytest.mark.parametrize("is_triggered", [True, False])

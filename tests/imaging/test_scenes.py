@@ -1,5 +1,6 @@
 """A scene is read as its file or the fleet file states, or else it is refused with the key that settles it."""
 
+import re
 from contextlib import suppress
 from pathlib import Path
 
@@ -145,7 +146,7 @@ def test_values_that_would_give_a_blank_product_need_a_scale(tmp_path, dtype, fa
     trouble = "does not give the scale" if dtype == "uint16" else "would have reflectances from"
     with pytest.raises(InputError, match=rf"(?s){trouble}.*\nscale = "):
         started(tmp_path)
-    assert shown(tmp_path, f"scale = {1e-4 / factor}") == TRUTH
+    assert shown(tmp_path, f"scale = {1e-4 / factor}\noffset = 0") == TRUTH
 
 
 @pytest.mark.parametrize(
@@ -203,6 +204,20 @@ def test_esas_counts_without_a_trace_of_their_sensor_are_read_truly_or_refused(t
     write(tmp_path, "stack.tif", np.add(FELLED, 1000), offsets=None)
     with suppress(InputError):
         assert shown(tmp_path) == TRUTH
+
+
+@pytest.mark.parametrize("place", ["fleet file", "sidecar", "tag", "file"])
+def test_counts_with_a_scale_and_no_offset_need_one(tmp_path, place):
+    tags, scales = {"scale_factor": "0.0001"} if place == "tag" else None, [1e-4] * 4 * (place == "file")
+    path = write(tmp_path, "stack.tif", np.add(FELLED, 1000), band_tags=tags, scales=scales)
+    path.write_bytes(re.sub(rb'<Item name="OFFSET".*', lambda item: b" " * len(item[0]), path.read_bytes()))
+    if place == "sidecar":
+        bands = (f'<PAMRasterBand band="{n}"><Scale>0.0001</Scale></PAMRasterBand>' for n in "1234")
+        Path(f"{path}.aux.xml").write_text(f"<PAMDataset>{''.join(bands)}</PAMDataset>")
+    keys = ["scale = 0.0001"] * (place == "fleet file")
+    with pytest.raises(InputError, match=r"(?s)does not give the offset.*\noffset = .*-0\.1"):
+        started(tmp_path, *keys)
+    assert shown(tmp_path, *keys, "offset = -0.1") == TRUTH
 
 
 def test_dark_ground_does_not_settle_the_offset_of_sentinel_2(tmp_path):

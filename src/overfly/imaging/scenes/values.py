@@ -4,9 +4,11 @@ import math
 import re
 from contextlib import suppress
 from typing import NamedTuple
+from xml.etree import ElementTree
 
 import numpy as np
 import rasterio
+import tifffile
 from numpy.typing import NDArray
 
 from overfly.imaging.raster import FULL_REFLECTANCE
@@ -62,12 +64,23 @@ def coding_of(file: rasterio.DatasetReader, header: Header, band: int, keys: Sce
     may_have_offset = has_sensors_bands(header) or (
         dtype != "uint8" and _NAME_WITH_OFFSET.search(header.stem)
     )
-    if offset is None and may_have_offset and not _is_before_esas_offset(header):
+    is_before = _is_before_esas_offset(header)
+    if offset is None and may_have_offset and not is_before:
         raise Unsettled("does not say whether its values still have their provider's offset", _OFFSET_KEY)
+    if offset is None and has_counts and dtype != "uint8" and not (is_before or _has_an_offset(file, band)):
+        raise Unsettled("does not give the offset of its counts", _OFFSET_KEY)
     return Coding(scale or 1.0, offset or 0.0, scale is not None)
 
 
-def _tagged(header: Header, band: int) -> tuple[float, float] | tuple[None, None]:
+def _has_an_offset(file: rasterio.DatasetReader, band: int) -> bool:
+    """Return whether a GeoTIFF has an offset for the band. GDAL gives 0 for one that has none."""
+    with suppress(tifffile.TiffFileError, ElementTree.ParseError), tifffile.TiffFile(file.name) as tiff:
+        items = ElementTree.fromstring(tiff.pages.first.tags.valueof("GDAL_METADATA", ""))
+        return items.find(f"Item[@role='offset'][@sample='{band - 1}']") is not None
+    return False
+
+
+def _tagged(header: Header, band: int) -> tuple[float | None, float | None]:
     """Return the scale and offset in the tags that GDAL passes on from ESA's products, or in those of NetCDF."""
 
     def number(*tags: str) -> float | None:
@@ -82,7 +95,7 @@ def _tagged(header: Header, band: int) -> tuple[float, float] | tuple[None, None
         whole = number("BOA_QUANTIFICATION_VALUE", "QUANTIFICATION_VALUE") or 10_000
         return 1 / whole, counts / whole
     if (scale := number("SCALE_FACTOR")) and scale != 1:
-        return scale, number("ADD_OFFSET") or 0.0
+        return scale, number("ADD_OFFSET")
     return None, None
 
 

@@ -177,6 +177,16 @@ async def test_a_standing_change_keeps_its_looks_at_a_corner_that_is_cut_out_and
     assert await forgotten_looks([0, 0, 0.5, 0.5], polygon(*WITHOUT_A_CORNER)) == set()
 
 
+@pytest.mark.parametrize("is_triggered", [True, False])
+@played
+async def test_a_standing_change_keeps_its_looks_through_a_period_of_its_mirror_image(
+    is_triggered: bool,
+) -> None:
+    mirrored = [(0.5 - lon, lat if is_triggered or lat != 0.0625 else 0.07) for lon, lat in WITHOUT_A_CORNER]
+    forgotten = await forgotten_looks(polygon(*WITHOUT_A_CORNER), polygon(*mirrored))
+    assert not forgotten
+
+
 @played
 async def test_a_finer_resolution_cuts_a_standing_orders_parts_smaller() -> None:
     async def cuts_after(**edit: Any) -> list[Cut]:

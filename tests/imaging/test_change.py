@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 import rasterio
 import shapely
+from msgspec.structs import replace
 from rasterio.transform import Affine
 
 from overfly.audit.products import shot_of
@@ -17,6 +18,7 @@ from overfly.imaging.encoding import decode
 from overfly.imaging.imager import Imager
 from overfly.imaging.product import captures_in
 from overfly.imaging.raster import Raster, Shot
+from overfly.imaging.vegetation import summed
 from overfly.imaging.windows import centres
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
@@ -355,10 +357,22 @@ def test_two_views_of_one_job_mark_each_narrow_felling_and_no_old_edge(
     assert set(marks(result)[within(~is_felled, result, 2)]) == {False}
 
 
-@pytest.mark.xfail(strict=True, reason="roofs that only one scene shows cannot be told from small clouds")
 def test_a_loss_shows_among_roofs_that_no_other_scene_has(tmp_path: Path) -> None:
     gains = gains_among_specks(tmp_path, (FOREST, 1), (FELLED, None))
     assert np.sum(gains <= -16) > 900
+
+
+@pytest.mark.parametrize("tile_mb", [3000, 10_000])
+@pytest.mark.parametrize("felled_share", [0, 0.5])
+def test_small_clouds_with_hazy_edges_mark_no_unchanged_ground(
+    tmp_path: Path, felled_share: float, tile_mb: float
+) -> None:
+    ground, cores = coloured(patches(2, 2, felled_share), FELLED), patches(1, 1, 0.03)
+    opacity = np.minimum(cores + 0.1 * summed(cores, (1, 1)) + 0.04 * summed(cores, (2, 2)), 1)
+    cloudy = ground + (np.reshape(CLOUD, (4, 1, 1)) - ground) * opacity
+    fleet = fleet_with(tmp_path, on_2026_05_01=cloudy, on_2026_06_01=ground)
+    result, _ = ordered(fleet, box(10, 1, 10.15, 1.15), Terms(tile_mb=tile_mb), NOON_S, random.Random(0))
+    assert result.has_data.any() and marks(result).sum() == 0
 
 
 def test_a_felling_of_one_or_two_pixels_is_no_hole_between_two_captures_of_one_job(tmp_path: Path) -> None:
@@ -377,3 +391,82 @@ def test_ground_that_is_gained_within_the_box_of_the_old_area_is_new_too(tmp_pat
     ordered(fleet, half, Terms(), NOON_S, draw, series)
     whole, _ = ordered(fleet, box(10, 1, 10.1, 1.1), Terms(), NOON_S + DAY_S, draw, series)
     assert marks(whole).mean() > 0.4
+
+
+@pytest.mark.parametrize("is_triggered", [True, False])
+def test_thin_haze_in_the_earlier_scene_marks_no_unchanged_forest(tmp_path: Path, is_triggered: bool) -> None:
+    haze = tuple(np.average([FOREST, CLOUD], axis=0, weights=(9, 1) if is_triggered else (7, 3)))
+    where = patches(0, 20, 0.1)
+    fleet = fleet_with(tmp_path, on_2026_05_01=coloured(where, haze), on_2026_06_01=coloured(where, FOREST))
+    result, _ = ordered(fleet, box(10, 1, 10.15, 1.15), Terms(), NOON_S, random.Random(0))
+    assert result.has_data.any()
+    assert not marks(result).any()
+
+
+@pytest.mark.parametrize("is_earlier", [True, False])
+@pytest.mark.parametrize("ground", [FOREST, (250, 500, 250, 3500), (900, 900, 600, 2500)])
+def test_haze_of_any_thickness_on_either_side_marks_no_unchanged_ground(
+    tmp_path: Path, ground: tuple[int, ...], is_earlier: bool
+) -> None:
+    clear, cloud = (coloured(np.ones((SIDE, SIDE), bool), colour) for colour in (ground, CLOUD))
+    hazy = clear + (cloud - clear) * np.interp(np.arange(SIDE), (90, 200), (0, 0.4))
+    first, second = (hazy, clear) if is_earlier else (clear, hazy)
+    fleet = fleet_with(tmp_path, on_2026_05_01=first, on_2026_06_01=second)
+    result, _ = ordered(fleet, box(10, 1, 10.15, 1.15), Terms(), NOON_S, random.Random(0))
+    assert result.has_data.any() and not marks(result).any()
+
+
+@pytest.mark.parametrize("opacities", [(0.1, 0), (0, 0.08)])
+def test_thin_haze_hides_no_felling(tmp_path: Path, opacities: tuple[float, float]) -> None:
+    first, second = (
+        coloured(np.ones((SIDE, SIDE), bool), np.average([colour, CLOUD], axis=0, weights=(1 - it, it)))
+        for colour, it in zip((FOREST, FELLED), opacities, strict=True)
+    )
+    fleet = fleet_with(tmp_path, on_2026_05_01=first, on_2026_06_01=second)
+    assert marks(ordered(fleet, box(10, 1, 10.15, 1.15), Terms(), NOON_S, random.Random(0))[0]).all()
+
+
+@pytest.mark.parametrize("is_triggered", [True, False])
+def test_a_change_since_a_partly_cloudy_mosaic_marks_nothing_that_it_showed(
+    tmp_path: Path, is_triggered: bool
+) -> None:
+    fleet, tiles, draw = (
+        felled_fleet(tmp_path, "dark = true\nseed = 0"),
+        box(10, 1, 10.15, 1.15),
+        random.Random(0),
+    )
+    recipe, repeated, shares = "mosaic" if is_triggered else "change", 0, []
+    for time_s in (NOON_S + day * DAY_S for day in range(8)):
+        made = list[JobHistory]()
+        first, _ = ordered(fleet, tiles, Terms(), time_s, draw, made, recipe=recipe)
+        later, _ = ordered(fleet, tiles, Terms().since(made), time_s + DAY_S, draw)
+        repeated += wrong_pixels([first, later])[1]
+        shares.append(first.has_data.mean())
+    assert any(0.1 < share < 0.9 for share in shares)
+    assert repeated == 0
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("kind", ["ordered", "of an earlier release", "of one's own steps"])
+def test_a_change_since_any_mosaic_neither_denies_nor_repeats_a_change(
+    tmp_path: Path, seed: int, kind: str
+) -> None:
+    sky = ("", patches(seed, 20, 0.2)) if seed % 2 else (f"dark = false\nseed = {seed}", None)
+    fleet, draw, said = felled_fleet(tmp_path, *sky), random.Random(seed), set[int]()
+    for time_s in range(0, 2 * DAY_S, DAY_S if seed % 2 else DAY_S // 3):
+        tiles, made = any_area(draw), list[JobHistory]()
+        old, new = (Terms(tile_mb=10 ** draw.uniform(3.3, 4.3)) for _ in range(2))
+        first, _ = ordered(fleet, tiles, old, time_s, draw, made, 60, recipe="mosaic")
+        [history] = made
+        if kind == "of one's own steps":
+            history = replace(history, captures=tuple(replace(it, size_mb=None) for it in history.captures))
+        elif kind == "of an earlier release":
+            history, new = replace(history, captures=()), old
+        later, _ = ordered(fleet, tiles, new.since([history]), time_s + 3 * DAY_S, draw)
+        whole = replace(first, pixels=np.ones_like(first.pixels))
+        covered, then, now = (readings(it, *centres(later.grid, 10)) for it in (whole, first, later))
+        denied, repeated = (now == SAME) & (then == NO_DATA), (now == MARKED) & (then != NO_DATA)
+        # Ground beyond the mosaic is compared with the mosaic's time.
+        assert (denied[covered != NO_DATA].sum(), repeated.sum()) == (0, 0)
+        said |= set(now.flat)
+    assert said >= {SAME, MARKED}

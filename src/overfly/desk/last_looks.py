@@ -19,7 +19,7 @@ from overfly.orders.order import Box, Order, Part, StandingOrder
 from overfly.orders.parts import MAX_PARTS
 from overfly.orders.recipes import Terms, job_over
 
-_Ground = tuple[Box, float]
+_Ground = tuple[Box, float, str]
 
 _MOST_KEPT = 2 * MAX_PARTS
 """Edits of its area can give a standing order any number of parts. It keeps the latest products of so many."""
@@ -76,8 +76,8 @@ def still_needed(orders: Sequence[Order], standing_orders: Iterable[StandingOrde
 
 
 def _ground(part: Part) -> _Ground:
-    """A box alone does not tell parts apart: a job drops the looks in its box that lie under none of its tiles."""
-    return part.bbox, part.area_km2
+    """A job drops the looks that lie under none of its tiles. A part without a hash has only its box and its size."""
+    return part.bbox, part.area_km2, part.tiles_hash
 
 
 def _series(order: Order) -> tuple[str, str] | None:

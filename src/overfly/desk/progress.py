@@ -51,7 +51,8 @@ def order_for_period(standing: StandingOrder, cuts: Sequence[Cut], now: datetime
     )
     ordered = max(period.opens, standing.created)  # The first period may have begun long before.
     order = new_order(key, standing.owner, standing.recipe, terms, standing.fingerprint, cuts, ordered)
-    order = replace(order, created=period.opens, standing=standing.key)
+    parts = (replace(part, tiles_hash=cut.tiles_hash) for part, cut in zip(order.parts, cuts, strict=True))
+    order = replace(order, created=period.opens, standing=standing.key, parts=tuple(parts))
     if standing.status == "paused":
         skipped = (
             replace(part, status="cancelled", reason="its standing order was paused") for part in order.parts

@@ -20,8 +20,11 @@ class Earth(Protocol):
     def seen(self, grid: Grid, time_s: float) -> Words:
         """Return what a camera sees at that time."""
 
-    def cloudless(self, grid: Grid, time_s: float) -> Words:
-        """Return the ground as it was at that time."""
+    def cloudless(self, grid: Grid, time_s: float, present_s: float | None = None) -> Words:
+        """Return the ground as it was at that time.
+
+        If it is to be compared with a capture of `present_s`, a partly hidden pixel differs from that as its rest does.
+        """
 
     def shown(self, grid: Grid, time_s: float) -> Words:
         """Return `cloudless`, but with holes where that would have to take the ground from an older scene."""
@@ -35,7 +38,7 @@ class Earth(Protocol):
     def as_of_s(self, time_s: float) -> float:
         """Return a time with the same `cloudless` and `clouded`, which is the same for as many times as is known."""
 
-    def earlier(self, grid: Grid, time_s: float) -> Words:
+    def earlier(self, grid: Grid, time_s: float, present_s: float | None = None) -> Words:
         """Return the cloudless ground that a capture of that time is compared with, unless it names a baseline."""
 
     def tags(self, grid: Grid, time_s: float) -> dict[str, str]:

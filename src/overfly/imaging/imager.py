@@ -14,6 +14,8 @@ Built-in operations run in the caller's process. A plug-in is imported and run o
 
 from collections.abc import Callable, Collection, Sequence
 from functools import cache, partial
+from itertools import accumulate
+from operator import mul
 from typing import Any
 
 from msgspec.structs import replace
@@ -49,7 +51,7 @@ from overfly.imaging.terrain import Terrain
 from overfly.model.errors import InputError, OverflyError, SceneUnreadable
 from overfly.model.fleet import Fleet, Yield
 from overfly.model.future import Future
-from overfly.model.job import Baselines, Earlier
+from overfly.model.job import CLOUD_MASK, Baselines, Earlier, Sight
 from overfly.model.ports import PlugInCall
 from overfly.processes.limited import LimitedProcess, Limits, Misbehaved
 from overfly.processes.memory import growing_by_at_most
@@ -161,9 +163,7 @@ class Imager:
         results = [self._decoded(data) for data in inputs]
         shots = _shots_of(results)
         ground, sparse = extent_of([window_of(shot) for shot in shots])
-        # Where there is weather, only a capture in the dark has no note of its cloud.
-        has_weather = isinstance(self._earth, conditions.Conditions)
-        unlit = frozenset(shot for shot in shots if has_weather and shot.cloud_percent is None)
+        unlit = self._unlit(shots)
         minds_grains = (
             self._averaged is not None
             or (op in self._ops and self._ops[op].output_ratio > 1)
@@ -171,7 +171,9 @@ class Imager:
         )
         makings = [making_of(data) for data in inputs]
         known = tuple(filter(None, makings)) if op in BUILT_IN and all(makings) else ()
-        context = Context(self._pixels(size_mb), self._earth, ground, unlit, self._averaged, known)
+        context = Context(
+            self._pixels(size_mb), self._earth, ground, unlit, self._averaged, known, self._retake
+        )
         result = replace(work(results, context), shots=shots)
         if minds_grains and isinstance(result, Raster):
             result = _with_grains_noted(result, results)
@@ -182,6 +184,27 @@ class Imager:
             )
         making = making_after(op, context.pixels, makings, len(shots))
         return self._output(result, lineage_of(op, inputs), product, sparse=sparse, making=making)
+
+    def _retake(self, sight: Sight, time_s: float, most_pixels: int) -> Raster | None:
+        """See `Retake`."""
+        ops, size_mb = (CLOUD_MASK, "orthorectify"), sight.size_mb
+        if not (size_mb and sight.view and set(ops) <= set(self._ops)):
+            return None
+        sizes_mb = accumulate((self._ops[op].output_ratio for op in ops), mul, initial=size_mb)
+        captured, *made = map(self._pixels, sizes_mb)
+        if max(captured, *made) > most_pixels:
+            return None
+        tile = self._photograph(Shot("", sight.lat, sight.lon, time_s, *sight.view, sight.outline), captured)
+        if self._unlit(tile.shots):
+            return replace(tile, pixels=as_pixels(blank(tile.grid)))
+        for op, pixels in zip(ops, made, strict=True):
+            tile = BUILT_IN[op]([tile], Context(pixels, self._earth, extent_of([tile.area]).ground))
+        return tile
+
+    def _unlit(self, shots: Sequence[Shot]) -> frozenset[Shot]:
+        """Where there is weather, only a capture in the dark has no note of its cloud."""
+        has_weather = isinstance(self._earth, conditions.Conditions)
+        return frozenset(shot for shot in shots if has_weather and shot.cloud_percent is None)
 
     def _decoded(self, data: bytes) -> Result:
         """Decode an input. A large capture's cloud was judged from a thumbnail, so it is measured here.

@@ -19,14 +19,17 @@ from pathlib import Path
 
 import numpy as np
 import rasterio
+from msgspec.structs import replace
 from numpy.typing import NDArray
 from rasterio.errors import NotGeoreferencedWarning, RasterioError
 
 from overfly.imaging.clouds import is_cloud, without_clouds
 from overfly.imaging.grid import Grid
-from overfly.imaging.raster import Raster, Words, blank
+from overfly.imaging.raster import Raster, Words, as_pixels, blank
 from overfly.imaging.scenes.resampling import affine_of as affine_of
+from overfly.imaging.scenes.resampling import averaged
 from overfly.imaging.scenes.scene import INFRARED_TAG, MIXED, UNKNOWN, Scene, unreadable
+from overfly.imaging.shares import as_shares, whole_past
 from overfly.model.errors import InputError, SceneUnreadable
 from overfly.model.fleet import SceneKeys
 
@@ -114,20 +117,23 @@ class Imagery:
     def as_of_s(self, time_s: float) -> float:
         return next((date_s for date_s, _ in self._latest_first if -math.inf < date_s <= time_s), time_s)
 
-    def cloudless(self, grid: Grid, time_s: float) -> Words:
-        return self._clear_ground(grid, time_s, before_shown=False)
+    def cloudless(self, grid: Grid, time_s: float, present_s: float | None = None) -> Words:
+        return self._clear_ground(grid, time_s, present_s, before_shown=False)
 
     def shown(self, grid: Grid, time_s: float) -> Words:
         return self.seen(grid, time_s) * ~self.clouded(grid, time_s)
 
-    def earlier(self, grid: Grid, time_s: float) -> Words:
-        return self._clear_ground(grid, time_s, before_shown=True)
+    def earlier(self, grid: Grid, time_s: float, present_s: float | None = None) -> Words:
+        return self._clear_ground(grid, time_s, present_s, before_shown=True)
 
-    def _clear_ground(self, grid: Grid, time_s: float, *, before_shown: bool) -> Words:
+    def _clear_ground(
+        self, grid: Grid, time_s: float, present_s: float | None, *, before_shown: bool
+    ) -> Words:
         """Return each pixel from the latest scene in which it is clear.
 
         With `before_shown`, that scene must be of an earlier day than the one that a capture shows there.
         Specks that may be cloud leave a hole: if they are ground, an older scene would show an old change.
+        With `present_s`, the ground between them fills that hole.
         """
         picture, is_open = blank(grid), np.ones((grid.height, grid.width), np.bool_)
         before_s = np.full(picture.shape, np.nan if before_shown else np.inf)
@@ -135,12 +141,23 @@ class Imagery:
             clear = without_clouds(layer)
             if (settled := is_open & (date_s < before_s) & (clear != 0)).any():
                 scene.check_infrared()
-                np.copyto(picture, clear, where=settled & ~scene.blends_cloud(grid))
+                np.copyto(picture, clear, where=settled & ~(is_specked := scene.blends_cloud(grid)))
+                if present_s is not None and (is_hole := settled & is_specked).any():
+                    np.copyto(picture, self._between_specks(scene, grid, present_s), where=is_hole)
             midnight_s = date_s - (self._epoch_s + date_s) % 86_400
             before_s[layer.has_data & np.isnan(before_s)] = min(midnight_s, date_s - _OVERFLIGHT_S)
             if not (is_open := is_open & ~settled).any():
                 break
         return picture
+
+    def _between_specks(self, scene: Scene, grid: Grid, present_s: float) -> Words:
+        """Return a scene by the ground that is clear both in it and at present, whether its specks are cloud or not."""
+        fine = scene.read(scene.finer(grid) or grid)
+        now = replace(fine, pixels=as_pixels(self.seen(fine.grid, present_s)))
+        in_both = (without_clouds(fine) != 0) & (without_clouds(now) != 0)
+        pictures = now.words, np.where(in_both, fine.words, now.words), as_shares(in_both) * now.has_data
+        means = (averaged(replace(fine, pixels=as_pixels(picture)), grid) for picture in pictures)
+        return whole_past(self.seen(grid, present_s), *means)
 
     def _layers(self, grid: Grid, time_s: float) -> Iterator[tuple[float, Scene, Raster]]:
         for date_s, scene in self._latest_first:

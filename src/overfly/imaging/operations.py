@@ -25,7 +25,9 @@ from overfly.imaging.packed import band, clamp, gather, mix, pixel, spread
 from overfly.imaging.past import Past
 from overfly.imaging.raster import BANDS, NEAR_INFRARED, Band, Raster, Shot, Words, as_pixels, blank
 from overfly.imaging.rims import Borrowed
-from overfly.imaging.vegetation import CHANGE_THRESHOLD, is_within_noise, unresolved, vegetation
+from overfly.imaging.shares import as_shares, whole_past
+from overfly.imaging.sight import Retake
+from overfly.imaging.vegetation import CHANGE_THRESHOLD, is_within_noise, may_be_haze, unresolved, vegetation
 from overfly.imaging.warp import paint, resample
 from overfly.imaging.windows import Box, boxes_of, covered_by, part_of
 from overfly.model.job import CLOUD_MASK
@@ -40,8 +42,6 @@ _BLURRED_GRAINS = 1.4
 """The reach of the blur under which a change must still show, in the largest pixels that an input has gone through."""
 _WHOLE = 240
 """A pixel counts as whole if an input has data for so many 255ths of it."""
-_LEAST_SHARED = 128
-"""The past of a pixel can be made like its present if both show so many 255ths of its ground."""
 _MOST_ENLARGED = 32
 """One of several inputs of a mask is drawn with at most so many times its pixels, and not with those of them all."""
 _SAME_GROUND_DEG = 0.9 * TILE_DEG
@@ -63,6 +63,7 @@ class Context(Struct, frozen=True):
     """If `earth` gives each pixel the mean of its ground, this resamples a raster in the same way."""
     makings: tuple[Making, ...] = ()
     """How each input was made, if that is known of all. Only the built-in operations are told."""
+    retake: Retake | None = None
 
     @property
     def size_bytes(self) -> int:
@@ -153,6 +154,7 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
     The past goes through the same camera and the same steps as the present, so unchanged ground gives equal pixels.
     Where the views of two captures may explain a difference, the earlier one's ground goes that way too.
     Where the two sides cannot be made alike, a difference that their blur may explain is a hole: see `_unresolved`.
+    Where it is unsure which look last saw a pixel, that has data only if both give the same verdict.
     """
     area = union([raster.area for raster in inputs])
     grid = context.grid_over(area)
@@ -160,7 +162,7 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
     inputs = [raster for raster in inputs if raster.measure == NEAR_INFRARED]
     before, after, layer = blank(grid), blank(grid), blank(grid)
     clouded, looks_back = np.zeros(after.shape, np.bool_), np.zeros(after.shape, np.bool_)
-    past = Past(grid, twice, inputs, context.earth)
+    past = Past(grid, twice, inputs, context.earth, context.retake)
     drawn, rims = past.drawn(), []
     earlier_input, later_input = np.zeros((2, *after.shape), np.uint16)
     for number, raster in enumerate(inputs, 1):
@@ -173,14 +175,20 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
             later_input[part] = np.where(new != 0, number, later_input[part])
             after[part], layer[part] = np.where(new != 0, new, last), 0
             looks_back[part] = (after[part] != 0) & (before[part] == 0) & ~twice[part]
-    np.copyto(before, drawn, where=looks_back)
-    is_alike = np.zeros(after.shape, np.bool_)
-    if not context.makings:
-        for raster, borrowed in zip(inputs, rims, strict=True):
-            _look_back_from_rim(before, looks_back, raster, borrowed, past)
-    elif looks_back.any():
-        alike = _made_alike(after, grid, inputs, past, context)
-        np.copyto(before, alike, where=(is_alike := looks_back & (before != 0) & (alike != 0)))
+
+    def look_back(drawn: Words) -> NDArray[np.bool_]:
+        """Draw the past on `before`, and return where that was made like the present."""
+        np.copyto(before, drawn, where=looks_back)
+        if not context.makings:
+            for raster, borrowed in zip(inputs, rims, strict=True):
+                _look_back_from_rim(before, looks_back, raster, borrowed, past)
+        elif looks_back.any():
+            alike = _made_alike(after, grid, inputs, past, context)
+            np.copyto(before, alike, where=(is_made := looks_back & (before != 0) & (alike != 0)))
+            return np.asarray(is_made)
+        return np.zeros(after.shape, np.bool_)
+
+    is_alike = look_back(drawn)
     doubts, is_doubtful = (
         list(_unresolved(before, after, clouded, grid, inputs)),
         np.zeros(after.shape, np.bool_),
@@ -194,9 +202,19 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
         is_alike |= is_settled
     for window, pixels in doubts:
         after[window][pixels & ~is_alike[window]] = 0
-    return Raster(
-        as_pixels(_compare(before, after)), grid, area, VEGETATION_CHANGE, scale=1 / 128, offset=-1.0
-    )
+    # Only scenes have haze of their own. All other cloud is known, and has been cut out.
+    compared = _compare(before, after, has_haze := context.averaged is not None)
+    if (is_unsure := past.turn_to_unsure_looks()).any():
+        look_back(past.drawn())
+        otherwise = _compare(before, after, has_haze)
+        compared[is_unsure] *= _verdicts(compared[is_unsure]) == _verdicts(otherwise[is_unsure])
+    return Raster(as_pixels(compared), grid, area, VEGETATION_CHANGE, scale=1 / 128, offset=-1.0)
+
+
+def _verdicts(compared: Words) -> NDArray[np.int64]:
+    """Return 1 for a gain, -1 for a loss, 0 for no change, and 2 for no data."""
+    gains = 2 * (compared >> 24).astype(np.int64) - 256
+    return np.where(compared == 0, 2, np.sign(gains) * (abs(gains) >= CHANGE_THRESHOLD))
 
 
 def _painted(grid: Grid, raster: Raster, borrowed: Borrowed) -> list[Any]:
@@ -230,13 +248,12 @@ def _paint_means(layer: Words, grid: Grid, raster: Raster, context: Context) -> 
     borrowed = paint(layer, grid, raster)
     if context.averaged:
         on_rim = layer[borrowed.pixels]
-        # In a series, `sight.py` alone says what is too near to cloud. No later look could know of other holes.
-        is_in_series = context.makings and all(shot.earlier for shot in raster.shots)
         for window in boxes_of(raster.area, grid):
             if (box := layer[window]).any():
                 means = context.averaged(raster, cut := part_of(grid, *window))
                 np.copyto(box, means, where=(box != 0) & (means != 0))
-                if not (is_in_series or raster.has_data.all()):
+                # A past that is made alike shows the same part of a pixel.
+                if not (context.makings or raster.has_data.all()):
                     shares = context.averaged(_coverage(raster), cut) & 255
                     box[(shares != 0) & (shares < _WHOLE)] = 0
         layer[borrowed.pixels] = on_rim
@@ -254,10 +271,8 @@ def _made_alike(after: Words, grid: Grid, inputs: Sequence[Raster], past: Past, 
                 canvas[part], layer[part] = np.where(layer[part] != 0, layer[part], canvas[part]), 0
     for sheet, canvas in zip(sheets, canvases, strict=True):
         at = np.nonzero(canvas[sheet])
-        now, then, share = (as_pixels(it[sheet][at]).astype(np.int32) for it in (after, canvas, shares))
-        # Only the ground that both sides show has added to the difference, and it stands for the whole pixel.
-        whole = (now + (then - now) * 255 / np.maximum(share, 1)).round().clip(1, 255).astype(np.uint8)
-        layer[sheet][at] = whole.view(np.uint32)[:, 0] * (share[:, 0] >= _LEAST_SHARED)
+        now = after[sheet][at]
+        layer[sheet][at] = whole_past(now, now, canvas[sheet][at], shares[sheet][at])
     return layer
 
 
@@ -277,7 +292,7 @@ def _made_again(
         is_shown = (without_clouds(now) != 0) & ~context.earth.clouded(making.grid, shot.time_s)
         for old in olds:
             is_shown &= old != 0
-        pictures = _as_shares(is_shown) * (seen != 0), *(np.where(is_shown, old, seen) for old in olds)
+        pictures = as_shares(is_shown) * (seen != 0), *(np.where(is_shown, old, seen) for old in olds)
         return [now, *(replace(now, pixels=as_pixels(picture)) for picture in pictures)]
     versions = list(
         zip(*(_made_again(it, shots, past, sheets, context) for it in making.inputs), strict=True)
@@ -302,12 +317,8 @@ def _coverage(raster: Raster) -> Raster:
     shares = blank(raster.grid)  # It stays empty between the tiles, where averaging would take long.
     for shot in raster.shots:
         for window in covered_by(shot, raster.grid):
-            shares[window] = _as_shares(raster.words[window] != 0)
+            shares[window] = as_shares(raster.words[window] != 0)
     return replace(raster, pixels=as_pixels(shares))
-
-
-def _as_shares(is_whole: NDArray[np.bool_]) -> Words:
-    return np.where(is_whole, np.uint32(0xFFFFFFFF), np.uint32(0x01010101))
 
 
 def _unresolved(
@@ -350,16 +361,19 @@ def _overlap(one: slice, other: slice) -> slice:
 
 
 @njit(cache=True)
-def _compare(before: Words, after: Words) -> Words:
+def _compare(before: Words, after: Words, has_haze: bool) -> Words:
     height, width = after.shape
     out = np.zeros(after.shape, np.uint32)
     for row in range(height):
         for column in range(width):
-            word = after[row, column]
-            if not (word and before[row, column]):
+            word, old = after[row, column], before[row, column]
+            if not (word and old):
                 continue
-            gain = vegetation(word) - vegetation(before[row, column])
-            if abs(gain) >= CHANGE_THRESHOLD and is_within_noise(word, before[row, column]):
+            gain = vegetation(word) - vegetation(old)
+            greener, paler = (word, old) if gain > 0 else (old, word)
+            if abs(gain) >= CHANGE_THRESHOLD and (
+                is_within_noise(word, old) or (has_haze and may_be_haze(greener, paler))
+            ):
                 continue
             grey = min(72 + (2 * band(word, 0) + 3 * band(word, 1) + band(word, 3) >> 3), 207)
             is_water = band(word, 3) <= WATER_INFRARED

@@ -18,11 +18,13 @@ from overfly.imaging.clipping import ordered
 from overfly.imaging.grid import Grid
 from overfly.imaging.raster import Raster, Shot, Words, blank
 from overfly.imaging.rims import Borrowed
-from overfly.imaging.sight import Sky, grain_of, margin_of, overlays_of
+from overfly.imaging.sight import Retake, Sky, grain_of, margin_of, overlays_of
 from overfly.imaging.windows import Box, centres, covered_by, part_of
 from overfly.model.job import Moment, Sight
 from overfly.model.job_format import MAX_LOOKS
 
+_STEEPEST_MARGIN = 4
+"""The margin of a view at 60 degrees. A look that noted none surely showed what lay so far from cloud."""
 _WIDEST_STRIDE = 5
 _MOST_SHEET_PIXELS = 2**22
 """There are more than four sheets only while the inputs, once for each, have fewer pixels than this."""
@@ -36,7 +38,12 @@ class Past:
     """The moment that each pixel of a north-up grid is compared with, unless it is `left_out`."""
 
     def __init__(
-        self, grid: Grid, left_out: NDArray[np.bool_], inputs: Sequence[Raster], earth: Earth
+        self,
+        grid: Grid,
+        left_out: NDArray[np.bool_],
+        inputs: Sequence[Raster],
+        earth: Earth,
+        retake: Retake | None,
     ) -> None:
         shots = [shot for raster in inputs for shot in raster.shots]
         grain, self._margin = grain_of(grid, inputs), margin_of(grid, inputs)
@@ -49,6 +56,9 @@ class Past:
         self._moments: list[Moment | None] = [None, None]
         self._labels = np.zeros(left_out.shape, np.uint16)
         """Indexes into `_moments`. A pixel without a past has 0, and one with its capture's own baseline has 1."""
+        self._retake = retake
+        self._unsure = np.zeros(left_out.shape, np.uint16)
+        """The label of a later look that may have seen the pixel too, or 0."""
         self._sky = Sky(earth, minds_scenes=any(shot.earlier for shot in shots))
         self._overlays = cache(lambda sight: list(overlays_of(sight, grid)))
         self._is_ordered = ordered(grid, shots)
@@ -68,6 +78,11 @@ class Past:
         for box in (box for shot in shots for box in covered_by(shot, grid)):
             layer[box] *= is_seen[box] | self._left_out[box]
 
+    def turn_to_unsure_looks(self) -> NDArray[np.bool_]:
+        """From now on, compare each pixel with a later look that may have seen it. Return the pixels that have one."""
+        self._labels = self._unsure
+        return np.asarray(self._unsure != 0)
+
     def turn_to_own_captures(self, inputs: Sequence[Raster], numbers: NDArray[np.uint16]) -> None:
         """From now on, compare each pixel with the input of that number, counted from 1, or with nothing for 0."""
         self._labels = np.zeros(numbers.shape, np.uint16)
@@ -83,11 +98,18 @@ class Past:
         boxes = [(shot.earlier, box) for shot in self._shots for box in covered_by(shot, self._grid)]
         for earlier, box in boxes:
             unseen[box] = self._label(earlier.beyond) if earlier and earlier.beyond else 1
-        for time_s, sight, baseline in sorted(self._looks(), key=lambda look: -look[0]):
+        for time_s, sight, baseline, is_cut in sorted(self._looks(), key=lambda look: -look[0]):
             for overlay in self._overlays(sight):
                 if (is_open := overlay.covered & (labels[box := overlay.box] == 1)).any():
-                    is_clear = overlay.clear(self._sky, time_s, sight.margin or self._margin)
-                    labels[box][is_open & is_clear] = self._label(_Seen(self._earth.as_of_s(time_s)))
+                    label = self._label(_Seen(self._earth.as_of_s(time_s)))
+                    is_seen = overlay.in_mosaic(self._retake, time_s) if self._retake else None
+                    if is_seen is None:
+                        margin = sight.margin or max(self._margin, 0 if is_cut else _STEEPEST_MARGIN)
+                        is_seen = overlay.clear(self._sky, time_s, margin)
+                        if not is_cut:
+                            is_unsure = is_open & ~is_seen & overlay.partly_clear(self._sky, time_s)
+                            self._unsure[box][is_unsure & (self._unsure[box] == 0)] = label
+                    labels[box][is_open & is_seen] = label
                     unseen[box][is_open] = self._label(baseline)
         for earlier, box in boxes:
             if earlier and len(earlier.looks) >= MAX_LOOKS:  # Older looks may have been left out.
@@ -95,14 +117,18 @@ class Past:
         for _, box in boxes:
             np.copyto(labels[box], unseen[box], where=labels[box] == 1)
 
-    def _looks(self) -> list[tuple[float, Sight, Moment]]:
-        """Return each look's time, sight and baseline. One that has no sight is taken for a capture of this job's."""
+    def _looks(self) -> list[tuple[float, Sight, Moment, bool]]:
+        """Return each look's time, sight and baseline, and whether its product was cut to what it saw.
+
+        One that has no sight is taken for a capture of this job's.
+        """
         outlines, found = {(shot.lat, shot.lon): shot.outline for shot in self._shots}, {}
         for earlier in filter(None, (shot.earlier for shot in self._shots)):
             if first := earlier.first:
                 for (lat, lon, time_s), given in earlier.sight_of.items():
                     sight = given or Sight(lat, lon, (), outlines.get((lat, lon), ()))
-                    found[lat, lon, time_s] = time_s, sight, sight.baseline or first
+                    is_cut = given is None or given.margin is not None
+                    found[lat, lon, time_s] = time_s, sight, sight.baseline or first, is_cut
         return list(found.values())
 
     def _label(self, moment: Moment) -> int:
@@ -116,7 +142,9 @@ class Past:
 
     def _ground(self, label: int, grid: Grid, shot: Shot) -> Words:
         moment = self._moments[label]
-        return _ground_of(moment, grid, self._earth) if moment else _own_baseline(grid, shot, self._earth)
+        return (
+            _ground_of(moment, grid, shot, self._earth) if moment else _own_baseline(grid, shot, self._earth)
+        )
 
     def drawn(self) -> Words:
         """Return the past, drawn straight on the grid."""
@@ -184,15 +212,15 @@ class Past:
         return pictures
 
 
-def _ground_of(moment: Moment, grid: Grid, earth: Earth) -> Words:
+def _ground_of(moment: Moment, grid: Grid, shot: Shot, earth: Earth) -> Words:
     if isinstance(moment, _Seen):
         return earth.shown(grid, moment.time_s)
-    return (earth.earlier if moment.is_before else earth.cloudless)(grid, moment.time_s)
+    return (earth.earlier if moment.is_before else earth.cloudless)(grid, moment.time_s, shot.time_s)
 
 
 def _own_baseline(grid: Grid, shot: Shot, earth: Earth) -> Words:
     """Return the ground as it was at the shot's baselines, or else as last seen before the shot."""
-    canvas = _ground_of(Moment.of_capture(shot.time_s, shot.baseline_s), grid, earth)
+    canvas = _ground_of(Moment.of_capture(shot.time_s, shot.baseline_s), grid, shot, earth)
     for lat, lon, time_s in shot.baselines:
         area = tile_bounds(lat, lon)
         lons, lats = centres(grid, area.west)
@@ -202,7 +230,9 @@ def _own_baseline(grid: Grid, shot: Shot, earth: Earth) -> Words:
                 np.flatnonzero(inside.any(axis))[[0, -1]].tolist() for axis in (0, 1)
             )
             box = np.s_[top : bottom + 1, left : right + 1]
-            np.copyto(canvas[box], earth.cloudless(part_of(grid, *box), time_s), where=inside[box])
+            np.copyto(
+                canvas[box], earth.cloudless(part_of(grid, *box), time_s, shot.time_s), where=inside[box]
+            )
     return canvas
 
 

@@ -2,10 +2,13 @@
 
 `change` cuts its product to just that, and notes there what the rule was given. A later job has those notes as the
 look's `Sight`. So it finds the same ground, whatever its own area, resolution and view.
+
+A mosaic is not cut by that rule, so its tile is made again to see where it had data. Of any other product, it is
+unsure whether it showed the ground beside cloud.
 """
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from functools import cache, cached_property
 
 import numpy as np
@@ -15,8 +18,9 @@ from numpy.typing import NDArray
 from overfly.imaging.camera import TILE_DEG, Earth, window_of
 from overfly.imaging.clipping import ordered
 from overfly.imaging.grid import Grid, lon_stretch
-from overfly.imaging.raster import Raster
+from overfly.imaging.raster import Raster, blank
 from overfly.imaging.vegetation import summed
+from overfly.imaging.warp import paint
 from overfly.imaging.windows import Box, boxes_of, centres, part_of
 from overfly.model.job import WIDEST_MARGIN, Sight
 
@@ -24,6 +28,11 @@ _SAMPLE_DEG, _MOST_SAMPLES = 0.001, 4
 """Cloud is looked for about every 100 m, which finds the smallest, but at most so often across a pixel."""
 _MOST_FINER, _MOST_PIXELS = 64, 2**22
 """A look is judged on at most so many pixels for each of the present's, and at most so many more in all."""
+_MOST_CAPTURED = 4
+"""Its capture may have so many times those pixels, if it is to be taken again."""
+
+Retake = Callable[[Sight, float, int], Raster | None]
+"""Makes again the tile that a look at some time gave its mosaic, if that can be done in at most so many pixels."""
 
 
 def grain_of(grid: Grid, inputs: Sequence[Raster]) -> float:
@@ -51,12 +60,21 @@ class Sky:
     def clear(self, grid: Grid, time_s: float, margin: int) -> NDArray[np.bool_]:
         """Return the pixels of a north-up grid that had daylight at that time, and no cloud within `margin` pixels."""
         wider = grid.window(-margin, -margin, grid.height + 2 * margin, grid.width + 2 * margin)
-        hidden = self._hidden(wider, time_s)
+        hidden = np.asarray(self._hidden(wider, time_s).any(axis=(1, 3)))
         if self._minds_scenes and not hidden.all():
             hidden |= self._clouded(wider, self._earth.as_of_s(time_s))
         return np.asarray(summed(hidden, (margin, margin))[margin:-margin, margin:-margin] == 0)
 
+    def partly_clear(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
+        """Return the pixels of a north-up grid that had daylight at that time, and were not all under cloud."""
+        hidden = self._hidden(grid, time_s).all(axis=(1, 3))
+        # A scene's cloud spoils the pixels on its edge too, though it covers only a part of them.
+        wider = grid.window(-1, -1, grid.height + 2, grid.width + 2)
+        unspoilt = ~self._clouded(wider, self._earth.as_of_s(time_s))
+        return np.asarray(~hidden & (summed(unspoilt, (1, 1))[1:-1, 1:-1] > 0))
+
     def _hidden(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
+        """Return which samples were hidden, by their pixel's row, their row in it, and the same for columns."""
         each = min(math.ceil(-grid.lat_per_row / _SAMPLE_DEG - 1e-6) or 1, _MOST_SAMPLES)
         finer = replace(
             grid,
@@ -65,8 +83,7 @@ class Sky:
             lon_per_column=grid.lon_per_column / each,
             lat_per_row=grid.lat_per_row / each,
         )
-        hidden = self._earth.hidden(finer, time_s).reshape(grid.height, each, grid.width, each)
-        return np.asarray(hidden.any(axis=(1, 3)))
+        return self._earth.hidden(finer, time_s).reshape(grid.height, each, grid.width, each)
 
 
 class Overlay:
@@ -86,6 +103,7 @@ class Overlay:
         step = math.ceil(max(math.sqrt(height * width / affordable), max(height, width) / affordable))
         self._part = own.window(top, left, 1, 1).window(0, 0, -(-height // step), -(-width // step), step)
         self._places, self._step = ((down - top) // step, (across - left) // step), step
+        self._affordable = affordable
 
     @cached_property
     def covered(self) -> NDArray[np.bool_]:
@@ -93,6 +111,16 @@ class Overlay:
 
     def clear(self, sky: Sky, time_s: float, margin: int) -> NDArray[np.bool_]:
         return np.asarray(sky.clear(self._part, time_s, -(-margin // self._step))[self._places])
+
+    def partly_clear(self, sky: Sky, time_s: float) -> NDArray[np.bool_]:
+        return np.asarray(sky.partly_clear(self._part, time_s)[self._places])
+
+    def in_mosaic(self, retake: Retake, time_s: float) -> NDArray[np.bool_] | None:
+        """Return where the look's mosaic had data by daylight, if it can be made again."""
+        if (tile := retake(self._sight, time_s, _MOST_CAPTURED * self._affordable)) is None:
+            return None
+        paint(canvas := blank(self._part), self._part, tile)
+        return np.asarray(canvas[self._places] != 0)
 
 
 def overlays_of(sight: Sight, grid: Grid) -> Iterator[Overlay]:

@@ -72,7 +72,7 @@ class Terrain:
     def seen(self, grid: Grid, time_s: float) -> Words:
         return _render(grid, time_s, cloudy=True)
 
-    def cloudless(self, grid: Grid, time_s: float) -> Words:
+    def cloudless(self, grid: Grid, time_s: float, present_s: float | None = None) -> Words:
         return _render(grid, time_s, cloudy=False)
 
     def shown(self, grid: Grid, time_s: float) -> Words:
@@ -92,7 +92,7 @@ class Terrain:
     def tags(self, grid: Grid, time_s: float) -> dict[str, str]:
         return {}
 
-    def earlier(self, grid: Grid, time_s: float) -> Words:
+    def earlier(self, grid: Grid, time_s: float, present_s: float | None = None) -> Words:
         return self.cloudless(grid, time_s - ARCHIVE_AGE_S)
 
 

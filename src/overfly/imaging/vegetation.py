@@ -1,4 +1,4 @@
-"""The vegetation index, NDVI, and when a difference in it can be told from noise and from the blur of resampling."""
+"""The vegetation index, NDVI, and when a difference in it can be told from noise, haze and the blur of resampling."""
 
 from itertools import product
 from typing import Any
@@ -7,7 +7,8 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
-from overfly.imaging.packed import band
+from overfly.imaging.clouds import haze_index
+from overfly.imaging.packed import band, pixel
 from overfly.imaging.raster import Words, as_pixels
 
 CHANGE_THRESHOLD = 32
@@ -38,6 +39,19 @@ def _at_most(word: int, way: int) -> int:
     """Return the highest `vegetation` that noise could hide in a pixel, or with a `way` of -1 the lowest."""
     red, infrared = max(band(word, 0) - way * _NOISE, 0), max(band(word, 3) + way * _NOISE, 0)
     return int(256 * max(infrared - red, 0) // max(infrared + red, 1))
+
+
+@njit(cache=True)
+def may_be_haze(greener: int, paler: int) -> bool:
+    """Return whether haze over the pixel with less `vegetation` may be all that takes it past the threshold.
+
+    Haze is white or bluish, so it darkens no band, and adds to red at most twice what it adds to the haze index.
+    """
+    excess = haze_index(paler) - haze_index(greener)
+    if excess <= _NOISE or band(paler, 3) < band(greener, 3) - _NOISE:
+        return False
+    unveiled = pixel(max(band(paler, 0) - 2 * excess, 0), 0, 0, band(paler, 3))
+    return vegetation(greener) - vegetation(unveiled) < CHANGE_THRESHOLD
 
 
 def unresolved(

@@ -45,6 +45,9 @@ def beside(lon: float, other_lon: float) -> float:
     return lon + 360 * round((other_lon - lon) / 360)
 
 
+_Angle = Annotated[float, Meta(ge=-360, le=360)]
+
+
 class Moment(Extensible, frozen=True, omit_defaults=True):
     """A time with whose ground `change` compares."""
 
@@ -71,6 +74,10 @@ class Sight(Extensible, frozen=True, omit_defaults=True):
     """How many of those pixels had no data beside cloud."""
     baseline: Moment | None = None
     """What they compared ground with that no look before them had covered."""
+    view: tuple[_Angle, _Angle] | None = None
+    """The angle off nadir and the azimuth, if their product has no `margin`."""
+    size_mb: Annotated[float, Meta(ge=0, le=1e12)] | None = None
+    """The size of each, if their product is a mosaic of the recipe's steps. With `view`, that can be made again."""
 
     @staticmethod
     def outline_of(box: tuple[float, float, float, float]) -> Outline:

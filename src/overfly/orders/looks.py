@@ -29,12 +29,13 @@ class Look(NamedTuple):
 def looks_of(history: JobHistory) -> dict[Look, Sight | None]:
     """Return the captures of a delivered job, and all those that it looked back to."""
     found: dict[Look, Sight | None] = {}
+    sights = history.sights
     for task in (task for task in history.tasks if task.op == CAPTURE):
         step = history.job.step[task.step]
         earlier = step.earlier or Earlier(())
         found |= {Look(*look): sight for look, sight in earlier.sight_of.items()}
         planned = Sight(step.lat, step.lon, (round(task.start_s, 3),))
-        noted = (it for it in history.captures if (it.lat, it.lon) == (step.lat, step.lon))
+        noted = (it for it in sights if (it.lat, it.lon) == (step.lat, step.lon))
         sight = min(noted, key=lambda it: abs(it.times_s[0] - task.start_s), default=planned)
         look = Look(step.lat, step.lon, sight.times_s[0])
         # A history that was thinned without its captures has only the outermost positions of each outline.

@@ -66,6 +66,8 @@ class Part(Extensible, frozen=True, omit_defaults=True):
     """How many submissions of a waiting part have been begun and not refused. Each may yet make its job."""
     is_given_up: bool = False
     """Whether a waiting part is submitted no more. It ends as soon as its open tries can make no job."""
+    tiles_hash: str = ""
+    """It is equal for two parts of a standing order that have the same tiles, with the same outlines."""
 
     @property
     def ended(self) -> bool:

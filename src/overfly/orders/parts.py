@@ -4,6 +4,8 @@
 - Whatever is still too large is halved between two rows or columns of tiles, so that the cut costs no more tiles.
 """
 
+import hashlib
+import json
 import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
@@ -37,6 +39,10 @@ class Cut(Extensible, frozen=True):
     tiles: tuple[Tile, ...]
     bbox: tuple[float, float, float, float]
     area_km2: float
+
+    @property
+    def tiles_hash(self) -> str:
+        return hashlib.sha256(json.dumps(self.tiles).encode()).hexdigest()[:16]
 
 
 def cut_into_parts(shapes: list[BaseGeometry], tile_mb: float = TILE_MB) -> list[Cut]:

@@ -170,13 +170,17 @@ class Scene:
         pixels[np.isnan(planes).any(axis=0)] = 0
         return Raster(pixels, grid, self.bounds)
 
-    def blends_cloud(self, grid: Grid) -> NDArray[np.bool_]:
-        """Return the pixels of `read` that are spoilt by clouds, or bright ground, too small to be found in it."""
+    def finer(self, grid: Grid) -> Grid | None:
+        """Return a grid on which the scene shows what `grid` blends, unless that blends nothing."""
         padded = grid.window(-1, -1, grid.height + 2, grid.width + 2)  # A mean reaches beyond its pixel.
         square_deg = abs(grid.lon_per_column * grid.lat_per_row - grid.lon_per_row * grid.lat_per_column)
         pixels = padded.width * padded.height
         finer = min(round(4 * pixels * square_deg * self._pixels_per_square_deg), _CLOUD_PIXELS)
-        if finer <= pixels or not (cloud := is_cloud(fine := self.read(padded.resized(finer)))).any():
+        return padded.resized(finer) if finer > pixels else None
+
+    def blends_cloud(self, grid: Grid) -> NDArray[np.bool_]:
+        """Return the pixels of `read` that are spoilt by clouds, or bright ground, too small to be found in it."""
+        if not (finer := self.finer(grid)) or not (cloud := is_cloud(fine := self.read(finer))).any():
             return np.zeros((grid.height, grid.width), np.bool_)
         clear = averaged(replace(fine, pixels=as_pixels(fine.words * ~cloud)), grid)
         return np.where(clear == 0, True, abs(_ndvi(clear) - _ndvi(averaged(fine, grid))) > _MOST_BLENDED)

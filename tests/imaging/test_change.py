@@ -470,3 +470,27 @@ def test_a_change_since_any_mosaic_neither_denies_nor_repeats_a_change(
         assert (denied[covered != NO_DATA].sum(), repeated.sum()) == (0, 0)
         said |= set(now.flat)
     assert said >= {SAME, MARKED}
+
+
+@pytest.mark.parametrize("side", [4, 40])
+@pytest.mark.parametrize("way", ["past imagery", "an earlier look", "two captures"])
+def test_gaps_in_either_scene_mark_no_unchanged_fields(tmp_path: Path, way: str, side: int) -> None:
+    fields, draw, series = coloured(patches(0, 4, 0.5), FELLED), random.Random(0), list[JobHistory]()
+    first, second = (coloured(patches(seed, side, 0.3), (0, 0, 0, 0), fields) for seed in (1, 2))
+    fleet, tiles = fleet_with(tmp_path, on_2026_05_01=first, on_2027_01_05=second), [Tile(1.1, 10.1)]
+    if way == "two captures":
+        imager, shots = Imager(fleet), (Shot("a-000", 1.1, 10.1, day * DAY_S, 20, 60 * day) for day in (0, 2))
+        captures = [imager.capture(shot, 3000, product=False) for shot in shots]
+        result = decode(imager.compute("change", captures, 600, product=False))
+    else:
+        if way == "an earlier look":
+            ordered(fleet, tiles, Terms(), 0, draw, series)
+        result, _ = ordered(fleet, tiles, Terms(), 2 * DAY_S, draw, series)
+    assert result.has_data.sum() > 1000 and marks(result).sum() == 0
+
+
+def test_a_felling_is_marked_between_the_gaps_of_two_scenes(tmp_path: Path) -> None:
+    first, second = (coloured(patches(n, 4, 0.1), (0, 0, 0, 0), it) for n, it in enumerate((FOREST, FELLED)))
+    fleet = fleet_with(tmp_path, on_2026_05_01=first, on_2026_06_01=second)
+    result, _ = ordered(fleet, [Tile(1.1, 10.1)], Terms(), NOON_S, random.Random(0))
+    assert result.has_data.mean() > 0.7 and (marks(result) == result.has_data).all()

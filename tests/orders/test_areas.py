@@ -65,7 +65,7 @@ def test_an_intricate_or_tiny_area_gives_a_valid_job_that_covers_it(radius_deg):
         ([[[4, 45], [4.01, 45]]], "three or more positions"),
         ([[[45, 4], [45.01, 4], [45, 4.01]]], "reaches beyond the tile"),
         ([[[4, 45], [4.01, 45], [4.02, 45]]], "must span at least"),
-        ([[[4, 45], [4.01, 45], [4, 45.01]]] * 100, "300 positions"),
+        ([[[4, 45], [4.01, 45], [4, 45.01]]] * 342, "1026 positions"),
     ],
 )
 def test_a_bad_outline_is_explained(outline, said):

@@ -1,16 +1,22 @@
 """Areas of any size and shape are cut into parts that cover them, and that ground control takes as jobs."""
 
+import json
 import random
+from itertools import pairwise
 
 import pytest
 import shapely
 from pyproj import Geod
 from shapely.geometry.base import BaseGeometry
 
+from overfly.api.replies import _check_shape
 from overfly.imaging.footprints import cut_at_antimeridian, ground_of
 from overfly.model.errors import InputError
 from overfly.model.fleet_file import load_fleet
+from overfly.model.history import JobHistory, PlacedStep
+from overfly.model.job import CAPTURE, JobRecord, Sight
 from overfly.model.job_format import job_to_json, parse_job
+from overfly.orders.areas import tiles_of
 from overfly.orders.geojson import parts_of
 from overfly.orders.parts import Cut, cut_into_parts, widened
 from overfly.orders.recipes import TILE_MB, Terms, job_over
@@ -53,6 +59,68 @@ def test_a_corridor_is_as_wide_as_was_asked(line: list[tuple[float, float]]) -> 
         2000, rel=0.01
     )
     assert corridor.covers(cut_at_antimeridian(pipeline))
+
+
+THERE = [
+    (-127.79957, 5.61619),
+    (-127.79354, 5.619),
+    (-127.79217, 5.61608),
+    (-127.78862, 5.61269),
+    (-127.78563, 5.61172),
+]
+LOOP = [(86.25752, 46.50545), (86.30221, 46.51077), (86.36069, 46.53541), (86.38794, 46.53037)]
+
+
+@pytest.mark.parametrize("rounds", [1, 2])
+@pytest.mark.parametrize("way", [THERE + THERE[-2:0:-1], LOOP], ids=["there and back", "a narrow loop"])
+def test_a_line_that_ends_where_it_began_has_all_of_its_corridor(
+    way: list[tuple[float, float]], rounds: int
+) -> None:
+    line = [*way * rounds, way[0]]
+    wanted = shapely.union_all(widened([shapely.LineString(edge) for edge in pairwise(line)], 10))
+    assert (shapely.union_all(widened([shapely.LineString(line)], 10)) ^ wanted).area < 0.01 * wanted.area
+
+
+def test_a_sliver_is_covered() -> None:
+    sliver = shapely.Polygon([(53.3, -0.4), (52.6, 0.3), (52.7, 0.2)])
+    area = shapely.GeometryCollection([shapely.LineString([(53.2, -0.4), (53.2, 0.2), (52.7, -0.1)]), sliver])
+    one_job = Cut(tuple(tiles_of(area.__geo_interface__)), area.bounds, 0)
+    for cuts in ([one_job], cut_into_parts(parts_of(area.__geo_interface__))):
+        assert captured(cuts).buffer(1e-5).covers(sliver.boundary)
+
+
+def fields(side: int, across_deg: float, share: float = 0.4) -> BaseGeometry:
+    step = across_deg / side
+    corners = ((20 + step * x, 10 + step * y) for x in range(side) for y in range(side))
+    return shapely.MultiPolygon([shapely.box(x, y, x + share * step, y + share * step) for x, y in corners])
+
+
+@pytest.mark.parametrize("side", [23, 27])
+def test_hundreds_of_fields_are_captured_without_the_ground_between_them(side: int) -> None:
+    area = fields(side, 0.5)
+    one_job = Cut(tuple(tiles_of(area.__geo_interface__)), area.bounds, 0)
+    for cuts in ([one_job], cut_into_parts(parts_of(area.__geo_interface__))):
+        assert area.buffer(0.001).covers(captured(cuts)) and captured(cuts).covers(area)
+        parse_job(job_to_json(job_over(cuts[0].tiles, "mosaic", Terms())), load_fleet(SMALL))
+
+
+@pytest.mark.parametrize("is_redrawn", [False, True])
+@pytest.mark.parametrize(("side", "across_deg"), [(21, 0.5), (27, 0.7)])
+def test_a_change_of_many_fields_fits_in_a_request_after_any_edits(
+    side: int, across_deg: float, is_redrawn: bool
+) -> None:
+    terms, record = Terms(), JobRecord("k", "delivered", "", "routine", 0, 0, 0)
+    for period in range(5):
+        tiles = tiles_of(fields(side, across_deg, 0.4 + 0.01 * period * is_redrawn).__geo_interface__)
+        job = job_over(tiles, "change", terms)
+        _check_shape(json.dumps(job_to_json(job)).encode())
+        steps = [step for step in job.steps if step.op == CAPTURE]
+        tasks = tuple(PlacedStep(it.id, 0, CAPTURE, "a", period, 0, 1, None) for it in steps)
+        noted = tuple(
+            Sight(it.lat, it.lon, (period,), (), (20, 10, 21, 11, 99 + period, 99), 2) for it in steps
+        )
+        terms = terms.since([JobHistory(record, job, (), tasks, (), noted)])
+    assert is_redrawn or {it.outline for it in terms.sights} == {tile.outline for tile in tiles}
 
 
 @pytest.mark.parametrize(

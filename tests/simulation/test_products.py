@@ -60,9 +60,11 @@ def test_a_late_capture_is_looked_back_to_at_the_time_that_it_was_taken(tmp_path
     (folder := tmp_path / "later").mkdir()
     stage = Stage(folder, job_to_json(write_job("change", area, later)))
     stage.until("delivered")
-    assert {it for shot in describe(product_of(stage, "b")).shots for it in shot.earlier.sights} == set(
-        since.sights
-    )
+    assert {
+        it.within(shot.outline)
+        for shot in describe(product_of(stage, "b")).shots
+        for it in shot.earlier.sights
+    } == set(since.sights)
     stage.keeps_every_promise()
 
 

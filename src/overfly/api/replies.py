@@ -15,14 +15,12 @@ from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError, NotFound, Outdated, Refused, Unavailable
 from overfly.model.fields import suggestion
 from overfly.model.job import Answer, ErrorBody
-from overfly.model.job_format import product_type
+from overfly.model.job_format import MAX_VALUES, product_type
 
 STREAM_HEADERS = {"Cache-Control": "no-store", "X-Accel-Buffering": "no"}
 """These tell a proxy to pass each part of an answer on at once."""
 BODY_BYTES = 1024 * 1024
 """The largest body. A job of a thousand steps takes a tenth of this."""
-MAX_VALUES = 20_000
-"""The most JSON values in a request body. The cost of validation depends more on this count than on the size."""
 MAX_NESTING = 32
 PART_BYTES = 1 << 16
 

@@ -26,7 +26,7 @@ class Earth(Protocol):
         If it is to be compared with a capture of `present_s`, a partly hidden pixel differs from that as its rest does.
         """
 
-    def shown(self, grid: Grid, time_s: float) -> Words:
+    def shown(self, grid: Grid, time_s: float, present_s: float | None = None) -> Words:
         """Return `cloudless`, but with holes where that would have to take the ground from an older scene."""
 
     def clouded(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:

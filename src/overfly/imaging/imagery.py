@@ -19,17 +19,15 @@ from pathlib import Path
 
 import numpy as np
 import rasterio
-from msgspec.structs import replace
 from numpy.typing import NDArray
 from rasterio.errors import NotGeoreferencedWarning, RasterioError
 
 from overfly.imaging.clouds import is_cloud, without_clouds
 from overfly.imaging.grid import Grid
-from overfly.imaging.raster import Raster, Words, as_pixels, blank
+from overfly.imaging.raster import Raster, Words, blank
+from overfly.imaging.scenes.pairs import by_shared_ground
 from overfly.imaging.scenes.resampling import affine_of as affine_of
-from overfly.imaging.scenes.resampling import averaged
 from overfly.imaging.scenes.scene import INFRARED_TAG, MIXED, UNKNOWN, Scene, unreadable
-from overfly.imaging.shares import as_shares, whole_past
 from overfly.model.errors import InputError, SceneUnreadable
 from overfly.model.fleet import SceneKeys
 
@@ -92,23 +90,15 @@ class Imagery:
 
     def seen(self, grid: Grid, time_s: float) -> Words:
         picture = blank(grid)
-        for _, _, layer in self._layers(grid, time_s):
-            np.copyto(picture, layer.words, where=picture == 0)
-            if picture.all():
-                break
+        for _, layer, is_on_top in self._on_top(grid, time_s):
+            np.copyto(picture, layer.words, where=is_on_top)
         return picture
 
     def clouded(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
-        found, is_open = (
-            np.zeros((grid.height, grid.width), np.bool_),
-            np.ones((grid.height, grid.width), np.bool_),
-        )
-        for _, scene, layer in self._layers(grid, time_s):
-            if (shown := is_open & layer.has_data).any():
-                scene.check_infrared()
-                found |= shown & (is_cloud(layer) | scene.blends_cloud(grid))
-            if not (is_open := is_open & ~shown).any():
-                break
+        found = np.zeros((grid.height, grid.width), np.bool_)
+        for scene, layer, is_on_top in self._on_top(grid, time_s):
+            scene.check_infrared()
+            found |= is_on_top & (is_cloud(layer) | scene.blends_cloud(grid))
         return found
 
     def hidden(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
@@ -120,8 +110,12 @@ class Imagery:
     def cloudless(self, grid: Grid, time_s: float, present_s: float | None = None) -> Words:
         return self._clear_ground(grid, time_s, present_s, before_shown=False)
 
-    def shown(self, grid: Grid, time_s: float) -> Words:
-        return self.seen(grid, time_s) * ~self.clouded(grid, time_s)
+    def shown(self, grid: Grid, time_s: float, present_s: float | None = None) -> Words:
+        picture, is_clear = blank(grid), ~self.clouded(grid, time_s)
+        for scene, layer, is_on_top in self._on_top(grid, time_s):
+            wanted = is_on_top & is_clear
+            np.copyto(picture, self._comparable(scene, grid, layer.words, wanted, present_s), where=wanted)
+        return picture
 
     def earlier(self, grid: Grid, time_s: float, present_s: float | None = None) -> Words:
         return self._clear_ground(grid, time_s, present_s, before_shown=True)
@@ -141,23 +135,34 @@ class Imagery:
             clear = without_clouds(layer)
             if (settled := is_open & (date_s < before_s) & (clear != 0)).any():
                 scene.check_infrared()
-                np.copyto(picture, clear, where=settled & ~(is_specked := scene.blends_cloud(grid)))
-                if present_s is not None and (is_hole := settled & is_specked).any():
-                    np.copyto(picture, self._between_specks(scene, grid, present_s), where=is_hole)
+                clear *= ~scene.blends_cloud(grid)
+                np.copyto(picture, self._comparable(scene, grid, clear, settled, present_s), where=settled)
             midnight_s = date_s - (self._epoch_s + date_s) % 86_400
             before_s[layer.has_data & np.isnan(before_s)] = min(midnight_s, date_s - _OVERFLIGHT_S)
             if not (is_open := is_open & ~settled).any():
                 break
         return picture
 
-    def _between_specks(self, scene: Scene, grid: Grid, present_s: float) -> Words:
-        """Return a scene by the ground that is clear both in it and at present, whether its specks are cloud or not."""
-        fine = scene.read(scene.finer(grid) or grid)
-        now = replace(fine, pixels=as_pixels(self.seen(fine.grid, present_s)))
-        in_both = (without_clouds(fine) != 0) & (without_clouds(now) != 0)
-        pictures = now.words, np.where(in_both, fine.words, now.words), as_shares(in_both) * now.has_data
-        means = (averaged(replace(fine, pixels=as_pixels(picture)), grid) for picture in pictures)
-        return whole_past(self.seen(grid, present_s), *means)
+    def _comparable(
+        self, scene: Scene, grid: Grid, words: Words, wanted: NDArray[np.bool_], present_s: float | None
+    ) -> Words:
+        """Return a scene's `words`, with each pixel of the same ground as in the scene that is shown at `present_s`."""
+        if present_s is not None:
+            for later, layer, is_on_top in self._on_top(grid, present_s):
+                if later is not scene and (is_paired := wanted & is_on_top).any():
+                    words = np.where(
+                        is_paired, by_shared_ground(scene, words, later, layer, is_paired), words
+                    )
+        return words
+
+    def _on_top(self, grid: Grid, time_s: float) -> Iterator[tuple[Scene, Raster, NDArray[np.bool_]]]:
+        """Yield each scene that a capture shows, with its picture and the pixels that it gives."""
+        is_open = np.ones((grid.height, grid.width), np.bool_)
+        for _, scene, layer in self._layers(grid, time_s):
+            if (is_on_top := is_open & layer.has_data).any():
+                yield scene, layer, is_on_top
+            if not (is_open := is_open & ~is_on_top).any():
+                break
 
     def _layers(self, grid: Grid, time_s: float) -> Iterator[tuple[float, Scene, Raster]]:
         for date_s, scene in self._latest_first:

@@ -195,11 +195,14 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
     )
     for window, pixels in doubts:
         is_doubtful[window] |= pixels & twice[window]
+    if context.makings and context.averaged:  # Two scenes may have data for different parts of a pixel.
+        is_doubtful |= twice & (abs(_verdicts(_compare(before, after, False))) == 1)
     if context.makings and is_doubtful.any():
         past.turn_to_own_captures(inputs, earlier_input * is_doubtful)
         alike = _made_alike(after, grid, inputs, past, context)
         np.copyto(before, alike, where=(is_settled := is_doubtful & (alike != 0)))
         is_alike |= is_settled
+        after[is_doubtful & ~is_settled] = 0
     for window, pixels in doubts:
         after[window][pixels & ~is_alike[window]] = 0
     # Only scenes have haze of their own. All other cloud is known, and has been cut out.

@@ -123,12 +123,17 @@ class Past:
         One that has no sight is taken for a capture of this job's.
         """
         outlines, found = {(shot.lat, shot.lon): shot.outline for shot in self._shots}, {}
-        for earlier in filter(None, (shot.earlier for shot in self._shots)):
-            if first := earlier.first:
+        for shot in self._shots:
+            if (earlier := shot.earlier) and (first := earlier.first):
                 for (lat, lon, time_s), given in earlier.sight_of.items():
                     sight = given or Sight(lat, lon, (), outlines.get((lat, lon), ()))
                     is_cut = given is None or given.margin is not None
-                    found[lat, lon, time_s] = time_s, sight, sight.baseline or first, is_cut
+                    found[lat, lon, time_s] = (
+                        time_s,
+                        sight.within(shot.outline),
+                        sight.baseline or first,
+                        is_cut,
+                    )
         return list(found.values())
 
     def _label(self, moment: Moment) -> int:
@@ -214,7 +219,7 @@ class Past:
 
 def _ground_of(moment: Moment, grid: Grid, shot: Shot, earth: Earth) -> Words:
     if isinstance(moment, _Seen):
-        return earth.shown(grid, moment.time_s)
+        return earth.shown(grid, moment.time_s, shot.time_s)
     return (earth.earlier if moment.is_before else earth.cloudless)(grid, moment.time_s, shot.time_s)
 
 

@@ -11,7 +11,7 @@ _LEAST_SHARED = 128
 
 def as_shares(is_whole: NDArray[np.bool_]) -> Words:
     """Return a picture that is 255 where a pixel `is_whole`, and 1 elsewhere. Resampling it gives shares."""
-    return np.where(is_whole, np.uint32(0xFFFFFFFF), np.uint32(0x01010101))
+    return np.ascontiguousarray(np.where(is_whole, np.uint32(0xFFFFFFFF), np.uint32(0x01010101)))
 
 
 def whole_past(present: Words, now: Words, then: Words, shares: Words) -> Words:

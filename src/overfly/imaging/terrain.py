@@ -75,7 +75,7 @@ class Terrain:
     def cloudless(self, grid: Grid, time_s: float, present_s: float | None = None) -> Words:
         return _render(grid, time_s, cloudy=False)
 
-    def shown(self, grid: Grid, time_s: float) -> Words:
+    def shown(self, grid: Grid, time_s: float, present_s: float | None = None) -> Words:
         return self.cloudless(grid, time_s)
 
     def clouded(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:

@@ -7,6 +7,7 @@ from functools import cached_property
 from typing import Annotated, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
+from msgspec.structs import replace
 
 from overfly.model.codec import Extensible
 from overfly.model.fields import Latitude, Longitude
@@ -78,6 +79,12 @@ class Sight(Extensible, frozen=True, omit_defaults=True):
     """The angle off nadir and the azimuth, if their product has no `margin`."""
     size_mb: Annotated[float, Meta(ge=0, le=1e12)] | None = None
     """The size of each, if their product is a mosaic of the recipe's steps. With `view`, that can be made again."""
+    same_outline: bool = False
+    """Whether `outline` is left out, since it is that of the capture which carries this sight."""
+
+    def within(self, outline: Outline) -> "Sight":
+        """Return this sight with its outline, given that of the capture which carries it."""
+        return replace(self, outline=outline, same_outline=False) if self.same_outline else self
 
     @staticmethod
     def outline_of(box: tuple[float, float, float, float]) -> Outline:

@@ -54,13 +54,15 @@ MAX_NOT_BEFORE_S = 30 * 86_400
 DEFAULT_DEADLINE_S = 10_800.0
 DAYLIGHT_DEG = 10.0
 """How high the Sun must be at the captures of an order that does not say."""
-MAX_OUTLINE_POSITIONS = 256
+MAX_VALUES = 20_000
+"""The most JSON values in a request body. The cost of validation depends more on this count than on the size."""
+MAX_OUTLINE_POSITIONS = 1024
 """The most positions in a capture's outline, which goes up to the satellite with each command."""
 MAX_BASELINES = 9
 """A tile lies over at most so many tiles of an order."""
 MAX_LOOKS = 64
 """The most earlier captures that go up to the satellite with one capture."""
-MAX_SIGHT_POSITIONS = 5 * MAX_OUTLINE_POSITIONS
+MAX_SIGHT_POSITIONS = MAX_OUTLINE_POSITIONS + 4 * MAX_LOOKS
 """The most positions in all the outlines of those."""
 MIN_OUTLINE_DEG, OUTLINE_REACH_DEG = 0.00015, 0.1
 """The least width and height of an outline, and how far it may lie from its tile's centre, in degrees of latitude."""

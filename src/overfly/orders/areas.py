@@ -23,6 +23,7 @@ from overfly.model.decoding import decode_json
 from overfly.model.errors import InputError
 from overfly.model.job import Outline, beside
 from overfly.model.job_format import MAX_OUTLINE_POSITIONS, MIN_OUTLINE_DEG
+from overfly.orders.budget import fair_share
 from overfly.orders.geojson import parts_of
 
 PITCH_DEG = 0.18
@@ -33,6 +34,8 @@ _MAX_POSITIONS = 4096
 """The most positions in all the outlines of an order, so that its job fits in one request."""
 _MARGIN_DEG = 1e-5
 """An outline is widened by at least this, about a metre, so that rounding its positions loses nothing."""
+_USUAL_POSITIONS, _UNSEEN_DEG = 256, 2e-4
+"""An outline has more positions than the first only if widening it by the second, about 20 m, does not shed them."""
 _SPLIT = "split it into several orders"
 
 
@@ -90,9 +93,14 @@ def outlined(
     least_margin_deg: float = 0,
 ) -> list[Tile]:
     """Return the tiles of one job, each with an outline of `parts` that has at most so many positions."""
-    most_positions = min(most_positions, MAX_OUTLINE_POSITIONS, _MAX_POSITIONS // len(tiles))
-    margin_deg = max(least_margin_deg, _MARGIN_DEG)
-    return [tile._replace(outline=_outline(parts, tile, most_positions, margin_deg)) for tile in tiles]
+    most, margin_deg = min(most_positions, MAX_OUTLINE_POSITIONS), max(least_margin_deg, _MARGIN_DEG)
+    outlines = [_outline(parts, tile, most, margin_deg) for tile in tiles]
+    needs = [sum(map(len, outline)) for outline in outlines]
+    most = fair_share(needs, _MAX_POSITIONS)
+    return [
+        tile._replace(outline=outline if need <= most else _outline(parts, tile, most, margin_deg))
+        for tile, outline, need in zip(tiles, outlines, needs, strict=True)
+    ]
 
 
 def as_geojson(area: object) -> object:
@@ -128,7 +136,8 @@ def _outline(parts: list[BaseGeometry], tile: Tile, most_positions: int, margin_
             np.round(ring.coords[:-1], 6).tolist() for ring in shapely.get_rings(shapely.get_parts(ground))
         ]
         spans_deg = np.ptp(np.concatenate(rings), axis=0) if rings else [0]
-        if sum(map(len, rings)) <= most_positions and min(spans_deg) > 1.1 * MIN_OUTLINE_DEG:
+        allowed = most_positions if margin_deg > _UNSEEN_DEG else min(most_positions, _USUAL_POSITIONS)
+        if sum(map(len, rings)) <= allowed and min(spans_deg) > 1.1 * MIN_OUTLINE_DEG:
             return tuple(tuple((round(beside(x, 0), 6), y) for x, y in ring) for ring in rings)
         margin_deg *= 2
 
@@ -159,7 +168,9 @@ def _row(parts: list[BaseGeometry], lat: float) -> Iterator[Tile]:
     # The slack keeps rounding from losing a point that lies on the edge of a tile.
     half_lat, pitch_lon = PITCH_DEG / 2 + 1e-6, PITCH_DEG * lon_stretch(lat)
     south, north = lat - half_lat, lat + half_lat
-    strip = shapely.clip_by_rect(parts, -181, south, 541, north)
+    # A polygon reaches as far as its rings do, and GEOS cannot clip a sliver of one.
+    lines = [part.boundary if part.geom_type == "Polygon" else part for part in parts]
+    strip = shapely.clip_by_rect(lines, -181, south, 541, north)
     if shapely.is_empty(strip).all():
         return
     west, _, east, _ = map(float, shapely.total_bounds(strip))

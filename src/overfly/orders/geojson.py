@@ -30,6 +30,8 @@ _MAX_NESTING = 8
 _MOST_TURNS = 3
 """A longitude that lies further out than so many copies of the map is likelier to be in metres."""
 _WIDEST_EDGE_DEG = 270
+_FLAT_DEG, _HAIR_DEG = 1e-12, 1e-7
+"""A polygon that is thinner than the first falls apart when it is cut, so it is widened by the second."""
 _EARTH_M = 6_378_137, 6_356_752
 """The axes of WGS 84 and of GRS 80. Datums on those are fixed to the Earth's centre, and agree within metres."""
 _ROUND_A_POLE = (
@@ -225,7 +227,8 @@ def _at(part: BaseGeometry, positions: NDArray[np.float64]) -> BaseGeometry:
 
 def _valid(part: BaseGeometry) -> list[BaseGeometry]:
     if part.is_valid:
-        return [part]
+        is_sliver = part.geom_type == "Polygon" and part.area < _FLAT_DEG * part.length
+        return list(shapely.get_parts(part.buffer(_HAIR_DEG, quad_segs=1))) if is_sliver else [part]
     reason, mended = (
         shapely.is_valid_reason(part),
         shapely.make_valid(part, method="structure", keep_collapsed=False),

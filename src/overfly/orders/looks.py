@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from operator import attrgetter, itemgetter
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -10,12 +10,16 @@ from msgspec.structs import replace
 
 from overfly.model.history import JobHistory
 from overfly.model.job import CAPTURE, Earlier, Moment, Outline, Sight, beside
-from overfly.model.job_format import MAX_LOOKS, MAX_SIGHT_POSITIONS
+from overfly.model.job_format import MAX_LOOKS, MAX_SIGHT_POSITIONS, MAX_VALUES
+from overfly.orders.budget import fair_share
 
 if TYPE_CHECKING:
     from overfly.imaging.camera import Framed
     from overfly.imaging.grid import Bounds
     from overfly.orders.areas import Tile
+
+_VALUES_PER_TILE, _VALUES_PER_LOOK, _VALUES_PER_SIGHT, _VALUES_PER_POSITION = 36, 5, 36, 10 / 3
+"""The most values that each adds to a job's JSON. Those of a sight allow for a box as its outline."""
 
 
 class Look(NamedTuple):
@@ -33,7 +37,9 @@ def looks_of(history: JobHistory) -> dict[Look, Sight | None]:
     for task in (task for task in history.tasks if task.op == CAPTURE):
         step = history.job.step[task.step]
         earlier = step.earlier or Earlier(())
-        found |= {Look(*look): sight for look, sight in earlier.sight_of.items()}
+        found |= {
+            Look(*look): sight and sight.within(step.outline) for look, sight in earlier.sight_of.items()
+        }
         planned = Sight(step.lat, step.lon, (round(task.start_s, 3),))
         noted = (it for it in sights if (it.lat, it.lon) == (step.lat, step.lon))
         sight = min(noted, key=lambda it: abs(it.times_s[0] - task.start_s), default=planned)
@@ -60,11 +66,27 @@ def shared_out(looks: Mapping[Look, Sight | None], tiles: Sequence["Tile"]) -> I
     under = {tile: list(_under(tile, windows)) if looks else [] for tile in tiles}
     pairs = ((remoteness(tile, look), look, tile) for tile in tiles for look in under[tile])
     nearest = {look: tile for _, look, tile in sorted(pairs, key=itemgetter(0), reverse=True)}
+    shares = []
     for tile in tiles:
         own = [look for look in under[tile] if nearest[look] == tile] or under[tile]
         latest = sorted(own, key=attrgetter("time_s"))[-MAX_LOOKS:]
         sights = gathered({look: looks[look] for look in latest})
-        yield Earlier(tuple(latest), sights=tuple(_affordable(sights)))
+        shares.append(Earlier(tuple(latest), sights=tuple(_carried_by(tile, sight) for sight in sights)))
+    needs = [_positions(share.sights) for share in shares]
+    values = _VALUES_PER_TILE * (len(tiles) + 1) + sum(
+        _VALUES_PER_LOOK * len(share.looks) + _VALUES_PER_SIGHT * len(share.sights) for share in shares
+    )
+    spare = (MAX_VALUES - values) / _VALUES_PER_POSITION - _positions(tiles)
+    most = min(fair_share(needs, spare), MAX_SIGHT_POSITIONS)
+    return (replace(share, sights=tuple(_affordable(share.sights, most))) for share in shares)
+
+
+def _carried_by(tile: "Tile", sight: Sight) -> Sight:
+    return replace(sight, outline=(), same_outline=True) if tile.outline == sight.outline != () else sight
+
+
+def _positions(framed: Iterable["Framed"]) -> int:
+    return sum(len(ring) for it in framed for ring in it.outline)
 
 
 def remoteness(tile: "Tile", look: Look) -> tuple[float, float]:
@@ -72,12 +94,13 @@ def remoteness(tile: "Tile", look: Look) -> tuple[float, float]:
     return round(math.hypot(look.lat - tile.lat, east_deg), 6), -look.time_s
 
 
-def _affordable(sights: Sequence[Sight]) -> Iterator[Sight]:
-    """Yield the sights, latest first. Once their outlines would be too many for a command, boxes take their place."""
-    left = MAX_SIGHT_POSITIONS - 4 * len(sights)
+def _affordable(sights: Sequence[Sight], most: int) -> Iterator[Sight]:
+    """Yield the sights, latest first. Once their outlines would have too many positions, boxes take their place."""
+    fits = _positions(sights) <= most
+    left = most - sum(4 for sight in sights if sight.outline)
     for sight in sorted(sights, key=lambda sight: -sight.times_s[-1]):
-        left -= max(sum(map(len, sight.outline)) - 4, 0)
-        yield sight if left >= 0 else replace(sight, outline=_boxed(sight))
+        left -= max(_positions([sight]) - 4, 0)
+        yield sight if left >= 0 or fits else replace(sight, outline=_boxed(sight))
 
 
 def _boxed(framed: "Framed") -> Outline:

@@ -132,7 +132,16 @@ def _stretches(shape: BaseGeometry) -> Iterator[BaseGeometry]:
     for line in shapely.get_rings(shape) if shape.area else [shape]:
         positions = shapely.get_coordinates(shapely.segmentize(line, _STRETCH_DEG))
         for first in range(0, len(positions) - 1, _STRETCH_EDGES):
-            yield shapely.LineString(positions[first : first + _STRETCH_EDGES + 1])
+            yield from _opened(positions[first : first + _STRETCH_EDGES + 1].tolist())
+
+
+def _opened(positions: list[list[float]]) -> Iterator[BaseGeometry]:
+    """Yield a line in open pieces. GEOS widens a closed one as a ring, and loses ground if it is narrow."""
+    if positions[0] != positions[-1] or len(positions) == 2:
+        yield shapely.LineString(positions)
+    else:
+        middle = len(positions) // 2
+        yield from (*_opened(positions[: middle + 1]), *_opened(positions[middle:]))
 
 
 def _groups(shapes: list[BaseGeometry], side: int) -> Iterator[list[BaseGeometry]]:
@@ -144,7 +153,7 @@ def _groups(shapes: list[BaseGeometry], side: int) -> Iterator[list[BaseGeometry
         axes = (1, PITCH_DEG), (0, PITCH_DEG * lon_stretch(min(max(south, 0), north)))
         ways = (way(group, axis, pitch, side) for way in (_at_gaps, _halved) for axis, pitch in axes)
         if smaller := next((pieces for pieces in ways if len(pieces) > 1), None):
-            left += reversed(smaller)
+            left += filter(None, reversed(smaller))  # A half may have had only a spike of no width.
         else:
             yield group
 
@@ -175,7 +184,7 @@ def _halved(shapes: list[BaseGeometry], axis: int, pitch: float, side: int) -> l
             continue
         for half, frame in zip(halves, frames, strict=True):
             pieces = shapely.get_parts(shape & shapely.box(*frame))
-            half += [piece for piece in pieces if piece.geom_type == shape.geom_type]
+            half += [piece for piece in pieces if piece.geom_type == shape.geom_type and not piece.is_empty]
     return halves
 
 

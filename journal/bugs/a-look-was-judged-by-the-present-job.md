@@ -25,8 +25,8 @@ A pixel that no look saw keeps the baseline of the first that covered it. Every 
 
 **What remains.** After an edit, a new pixel may lie across the edge of what an old product showed. It has one value, and its two parts need different ones, so it goes by its centre.
 A hole would only put that off to the next period. The tester's script samples points within pixels, and counts about 1% as wrong for this reason. At the centres it counts none.
-In one of its 14 unedited orders, with two views near 55 degrees, 6 of 131,688 points were denied, which is one pixel. That has not been traced.
-A look that is written by hand, or was delivered by an earlier release, has no grid or margin, and is judged by the present job's. A job of one's own steps without `earlier` has no margin beside a scene's cloud.
+In one of its 14 unedited orders, with two views near 55 degrees, 6 of 131,688 points were denied, which is one pixel. That has not been traced. It did not recur in 80 seeded series of four periods, with all views from 50 to 60 degrees, judged at the centres.
+A look that is written by hand without a sight is judged as the present job's. [Mosaics and other products without a margin](change-marks-pixels-after-a-mosaic-or-thin-haze.md) were mended later.
 
 **Tests.** In `tests/imaging/test_change.py`: `test_a_lasting_change_is_marked_once_through_edits_steep_views_and_late_captures`, the two tests after it, and two former expected failures.
 `test_a_late_capture_is_looked_back_to_at_the_time_that_it_was_taken` in `tests/simulation/test_products.py` also has `overfly check` compute such a product again.

@@ -14,5 +14,8 @@
 
 **Cost.** A harmonised scene under such a name needs `offset = 0`. A stack with a scale and no trace of its sensor is still read with the 0 that its file has.
 
-**Why that cannot be mended.** ESA's counts of felled ground with only a scale, and counts of sand with a scale and a stated offset of 0, are written by GDAL as the same bytes:
-`test_esas_counts_without_a_trace_of_their_sensor_are_the_file_of_brighter_ground`. A reader must misread the first or refuse the second, and with it every scene that states an offset of 0. An expected failure shows what is left.
+**A second fix.** GDAL also reports an offset of 0 for a file that has none, but the TIFF's own metadata tells the two apart. Counts whose scale came from the fleet file, a sidecar, a tag or another writer were read with that 0.
+They are now refused until they have an offset: `test_counts_with_a_scale_and_no_offset_need_one`. So a fleet file that gave only `scale` needs `offset` too.
+
+**What is left.** If GDAL is given only a scale, it writes an offset of 0 into the file. ESA's counts of felled ground are then the same bytes as counts of sand with a true offset of 0:
+`test_esas_counts_without_a_trace_of_their_sensor_are_the_file_of_brighter_ground`. A reader must misread the first or refuse the second, and with it every scene that states an offset of 0. An expected failure shows that.

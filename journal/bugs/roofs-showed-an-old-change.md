@@ -17,3 +17,11 @@ The fix stays, since the old bug marked 99%. That is part of the known issue of 
 
 **A later attempt.** The ground between such specks was read finely, and its mean taken as the past. That showed the loss in 621 pixels, where the expected failure asks for over 900.
 But a roof and a small cloud can have the same counts, and a cloud has haze around it. With such clouds on 3% of unchanged forest, 51 pixels were marked, against 14. So the holes stay.
+
+**The fix for the earlier scene.** Its specks are now treated as [gaps](gaps-in-a-scene-showed-change.md): a pixel's difference comes from the ground that is clear in both scenes, whether the specks are roofs or cloud.
+The haze around clouds, which undid the attempt above, has [its own rule](change-marks-pixels-after-a-mosaic-or-thin-haze.md). That showed the loss in 887 of the 888 pixels that the product had without any roofs.
+The rest lay on the scene's edge, where a job of one's own steps cut out partly covered pixels. A past that is made alike needs no such holes, and an ordered `change` already had none, so they are gone.
+The tests are `test_a_loss_shows_among_roofs_that_no_other_scene_has` and `test_small_clouds_with_hazy_edges_mark_no_unchanged_ground`.
+
+**Still open.** Roofs or sand in the captured scene leave no data. This was not tried, since the cloud mask cuts some of them out of the capture, and a later period could not know which.
+`test_a_loss_shows_among_roofs_that_are_still_there` is expected to fail.

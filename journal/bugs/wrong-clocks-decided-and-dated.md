@@ -1,6 +1,7 @@
 # A wrong clock failed plug-ins, expired pieces, and dated backups, the trail and links
 
-**Found by.** A review of the code (model-run). Simulations and tests of the API then showed each case. None was played on real processes.
+**Found by.** A review of the code (model-run). Simulations showed the first three cases. Independent testing of the core (model-run) showed the last
+on real processes, with a backup that `restore` then refused.
 
 **How it showed, and the fixes.**
 
@@ -9,7 +10,7 @@
 | A node whose clock jumped ahead failed a running plug-in, and so its job, as "hours after the deadline". | It goes by the time that has surely come, as expiry does. |
 | A leader whose clock had just jumped still signed telecommands. The satellites of its host would take those for proof that their pieces had expired. | It sends none once its clock has stepped. |
 | A station judged expiry by its own clock alone. | Nothing expires there while its clock differs from the sites', or just after a pause. |
-| A site dated snapshots, links, and the trail's entries for tokens, deletions and expiry. It also refused good links, or opened expired ones. | It answers those calls with 503, and the client asks another site. |
+| A site dated snapshots, links, and the trail's entries for tokens, deletions and expiry. It also refused good links, opened expired ones, and left planned outages out. | It answers those calls with 503, and the client asks another site. |
 
 **Cause.** Only the election, the leader's writes and the order desk asked whether the clock was right.
 

@@ -51,7 +51,10 @@ def test_a_site_with_a_wrong_clock_dates_no_backup_change_or_link(
 
     def codes() -> set[int]:
         changes = "POST /v1/tokens", "DELETE /v1/tokens/ada", "PUT /v1/expiry", "DELETE /v1/jobs/k/product"
-        dated = map(code_of, ("GET /v1/backup", "POST /v1/jobs/k/links", *changes))
+        dated = map(
+            code_of,
+            ("GET /v1/backup", "GET /v1/outages", "GET /v1/expiry", "POST /v1/jobs/k/links", *changes),
+        )
         return {*dated, code_of("GET /v1/jobs/k/product", **{BY_LINK: True})}
 
     monkeypatch.setattr(asyncio, "sleep", AsyncMock(side_effect=stage.run))
@@ -62,3 +65,17 @@ def test_a_site_with_a_wrong_clock_dates_no_backup_change_or_link(
     stage.run(0 if ahead_s > 0 else 30)
     assert codes() == {503}
     assert code_of("GET /v1/jobs/k/product") == code_of("GET /metrics") == 200
+
+
+@pytest.mark.parametrize(("ahead_s", "sites_down"), [(2 * 86400, 2), (-100, 2), (13, 0), (0, 2)])
+def test_a_site_tells_the_time_only_while_most_sites_are_heard_to_agree(
+    stage: Skewed, ahead_s: float, sites_down: int
+) -> None:
+    """An order desk that is told no time opens no period, and loses the clerk's duty."""
+    site, *others = (site for site in stage.world.fleet.sites if site != stage.leader())
+    for down in others[:sites_down]:
+        stage.world.machines[down].pause()
+    stage.run(5)
+    stage.clocks.ahead_s[site] = ahead_s
+    stage.run(30)
+    assert asyncio.run(route(stage, site, "/v1/fleet/clock")()).status_code == (503 if ahead_s else 200)

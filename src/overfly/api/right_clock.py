@@ -14,15 +14,18 @@ from overfly.model.timeouts import SAMPLE_WALL_S
 
 BY_LINK = "by_link"
 """The ASGI scope key which marks a request for a link, whose expiry this host's clock has judged."""
+_IN_DOUBT = "this site's clock is wrong, or too few sites are in touch to show it right; ask another"
+_READS = "/v1/backup", "/v1/outages", "/v1/expiry"
+_CHANGES = tuple(
+    f"/v1/{part}" for part in ("tokens", "expiry", "outages", "denials", "orbits", "forecast", "stapi")
+)
 
 
 async def refusal_for_clock(membership: Membership) -> Response | None:
     # A step ahead looks like a pause, until heartbeats have shown how the clocks compare.
     while membership.has_just_woken and not membership.has_wrong_clock:
         await asyncio.sleep(SAMPLE_WALL_S)
-    if membership.has_wrong_clock:
-        return as_json(503, {"reason": "this site's clock has been set back, or is wrong; ask another"})
-    return None
+    return None if membership.knows_the_time else as_json(503, {"reason": _IN_DOUBT})
 
 
 def with_right_clock(api: ASGIApp, membership: Membership) -> ASGIApp:
@@ -36,5 +39,5 @@ def with_right_clock(api: ASGIApp, membership: Membership) -> ASGIApp:
 def _goes_by_the_clock(scope: Scope) -> bool:
     path: str = scope["path"]
     if scope["method"] == "GET":
-        return path == "/v1/backup" or BY_LINK in scope
-    return path.startswith(("/v1/tokens", "/v1/expiry")) or path.endswith(("/links", "/product"))
+        return path in _READS or BY_LINK in scope
+    return path.startswith(_CHANGES) or path.endswith(("/links", "/product"))

@@ -377,8 +377,8 @@ def test_a_job_without_a_repair_goes_on_trying_while_its_satellites_lag() -> Non
     job = Transcript().start()
     job.at(150)
     job.loses(RELAY)
-    job.planned(NO_ROOM)
-    job.planned(replace(PLAN, revision=2, command_routes={}))
+    for answer in (NO_ROOM, replace(PLAN, revision=2, command_routes={})):
+        job.planned(answer)
     job.saved()
     job.timer = replace(job.timer, at_s=10_800 + POLICY.keep_trying_s + 1)
     job.timer_fires()

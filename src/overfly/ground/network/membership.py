@@ -198,10 +198,22 @@ class Membership:
 
         So it is just after it has stood or jumped, until heartbeats have shown how it compares.
         """
+        differing = sum(map(self._differs, self._sites))
+        return 2 * differing >= len(self._sites) or self._is_within_silence(self.stepped_s())
+
+    @property
+    def knows_the_time(self) -> bool:
+        """Whether most control sites are in touch with this station, and so show its clock to be right.
+
+        A silent site shows nothing, and one that has shut this station out for its clock is not in touch.
+        """
+        in_touch = (site for site in self._sites if site == self._host.name or self.hears(site))
+        agreeing = sum(not self._differs(site) for site in in_touch)
+        return 2 * agreeing > len(self._sites) and not (self.has_just_woken or self.has_wrong_clock)
+
+    def _differs(self, site: str) -> bool:
         # A heartbeat that seems this old shows that two clocks differ, unless it has waited out a pause.
-        far_s = -PATIENCE_WALL_S * self._host.speed
-        differing = [s for s in self._sites if s in self.ahead or self._leads_s.get(s, 0) < far_s]
-        return 2 * len(differing) >= len(self._sites) or self._is_within_silence(self.stepped_s())
+        return site in self.ahead or self._leads_s.get(site, 0) < -PATIENCE_WALL_S * self._host.speed
 
     def lead_s(self, station: str) -> float:
         """Return by how much the clock of `station` is ahead of this one's, at least: see `clocks.py`."""

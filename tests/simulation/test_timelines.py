@@ -1,7 +1,9 @@
 """Each satellite is where the latest word for that time put it, however many updates come, and in whatever order."""
 
+from collections.abc import Sequence
 from pathlib import Path
 from random import Random
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -13,6 +15,7 @@ from overfly.model import codec
 from overfly.model.almanac import Almanac, FleetVersion, Manoeuvre, OrbitsChanged, basis_of
 from overfly.model.errors import Unavailable
 from overfly.model.roster import RosterChange
+from tests.new_orbits import Shift
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_outages import answer, service
 
@@ -20,8 +23,10 @@ from tests.simulation.test_outages import answer, service
 class Flight(Stage):
     """An orbit goes by how many degrees it puts its satellite ahead of the first."""
 
-    def __init__(self, folder: Path, shape: str = "sparse", policy: str = "") -> None:
-        super().__init__(folder, chain(), shape=shape, policy=policy)
+    def __init__(
+        self, folder: Path, shape: str = "sparse", policy: str = "", shifts: Sequence[Shift] = ()
+    ) -> None:
+        super().__init__(folder, chain(), shape=shape, policy=policy, shifts=shifts)
         self.run(300)
 
     def draft(self, satellite: int, from_s: float, degrees: float) -> FleetVersion:
@@ -196,3 +201,17 @@ def test_orbits_for_an_outdated_version_are_refused_and_the_leader_goes_on(tmp_p
         == 412
     )
     assert (flight.degrees(0, 600), len(flight.all("elected"))) == ([0.01], 1)
+
+
+def test_a_planned_burn_needs_no_later_read_of_the_records(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    flight = Flight(tmp_path)
+    burn = flight.draft(4, 15_000, 2)
+    assert (
+        answer(flight, service(flight).change_orbits(FleetVersion.of(0, 0, 0, ()), later=(burn,))).code == 201
+    )
+    monkeypatch.setattr(FencedWriter, "change_settings", AsyncMock(side_effect=Unavailable))
+    flight.run(18_600)
+    assert {event["from_s"] for event in flight.all("fleet_changed")} == {15_000}
+    assert flight.degrees(4, 14_999, 15_000) == [0, 2]

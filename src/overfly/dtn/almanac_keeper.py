@@ -11,7 +11,7 @@ from contextlib import suppress
 from functools import cached_property
 
 from overfly.model import codec
-from overfly.model.almanac import Almanac, FleetVersion, basis_of
+from overfly.model.almanac import FIRST_VERSION, Almanac, FleetVersion, basis_of
 from overfly.model.carry_over import carried_over, orbit_digests
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import Unreadable
@@ -33,6 +33,8 @@ class AlmanacKeeper:
         self._kept, self._is_first_kept = Almanac(), False
         self._heard_s: dict[int, float] = {}
         self._set_aside: list[str] = []
+        self.restored: tuple[FleetVersion, ...] = ()
+        """What a restore puts on this node's first disk. Only the driver can know that."""
 
     def heard_s(self, number: int) -> float:
         """Return since when this node has had a version or a later one, or infinity if it has not."""
@@ -55,7 +57,7 @@ class AlmanacKeeper:
                     self._note(int(key), heard_s)
                     continue
             disk.delete(_VERSIONS, key)
-        self._take(Almanac([carried]) if carried else self._kept)
+        self._take(Almanac([carried] if carried else self._kept.versions or self.restored))
         self.keep()
         self._keep_first()
 
@@ -122,6 +124,8 @@ class AlmanacKeeper:
         heard.hear(word.versions)
         if self.heard_s(word.latest + 1) < word.since_s:
             heard = heard.up_to(word.latest)  # The records have been restored from before that version.
+        elif word.latest == FIRST_VERSION and heard.versions == heard.carried_over:
+            heard = Almanac()  # Ground control has carried nothing over, so the file's orbits hold.
         heard.settle(word.settled_s)
         self._take(heard.pruned())
         self.keep()

@@ -368,3 +368,19 @@ async def test_the_deadline_of_a_period_that_had_begun_counts_from_when_it_was_o
     assert await world.books.swap((None, standing), put={area_key(standing): codec.encode(ground(1))})
     await world.play(5 * HOUR_S)
     assert [order.status for order in periods(world)] == ["delivered"]
+
+
+@pytest.mark.parametrize(
+    "terms", [{}, {"start": "now", "deadline_s": 2 * HOUR_S}], ids=["by daylight", "now"]
+)
+@pytest.mark.parametrize("waits_h", [1, 4])
+@played
+async def test_a_part_that_has_waited_keeps_the_start_of_its_order(
+    terms: dict[str, Any], waits_h: int
+) -> None:
+    world = World()
+    world.refusal_of = lambda _: OVER_QUOTA if world.now_s < waits_h * HOUR_S else None
+    await place(world, "port", 1, not_before_s=3 * HOUR_S, **terms)
+    await world.play(6 * HOUR_S)
+    [job] = world.admitted.values()
+    assert job.not_before_s == pytest.approx(max(0, 3 - waits_h) * HOUR_S, abs=HOUR_S / 4)

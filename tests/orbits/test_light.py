@@ -4,6 +4,7 @@ import random
 from datetime import UTC, datetime, timedelta
 
 import pytest
+from msgspec.structs import replace
 
 from overfly.model.job import Job, Step
 from overfly.model.job_format import MAX_NOT_BEFORE_S
@@ -39,3 +40,13 @@ def test_a_job_starts_at_its_next_daylight_though_that_is_days_off() -> None:
         Job("a", (capture, Step("out", "downlink", ("cap",))), start="when_possible"), winter, 0
     )
     assert abs(start_s - dawn_s) < 60
+
+
+@pytest.mark.parametrize(("next_day_s", "starts_now"), [(120, True), (4 * 3600, False)])
+def test_a_job_passes_up_the_last_light_only_for_a_longer_one(next_day_s: float, starts_now: bool) -> None:
+    epoch = datetime(2027, 6, 21, tzinfo=UTC)
+    capture = Step("cap", "capture", lat=38, lon=23.6, size_mb=1, min_sun_elevation_deg=10)
+    (_, dusk_s), (dawn_s, _) = allowed_spans(capture, epoch, 0, 2 * 86_400).tolist()
+    capture = replace(capture, window=(epoch, epoch + timedelta(seconds=dawn_s + next_day_s)))
+    job, now_s = Job("a", (capture, Step("out", "downlink", ("cap",))), start="when_possible"), dusk_s - 6000
+    assert start_of(job, epoch, now_s) == pytest.approx(now_s if starts_now else dawn_s, abs=5)

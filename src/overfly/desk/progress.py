@@ -31,10 +31,17 @@ def new_order(
 ) -> Order:
     seed = f"{owner}/{key}/{fingerprint}"
     parts = (Part(_job_key(key, seed, n), "waiting", cut.bbox, cut.area_km2) for n, cut in enumerate(cuts))
-    waits_until = terms.window[1] if terms.window else now + LONGEST_WAIT
+    starts = now + timedelta(seconds=terms.not_before_s)
+    waits_until = terms.window[1] if terms.window else starts + LONGEST_WAIT
     if terms.start == "now":
-        waits_until = min(waits_until, now + timedelta(seconds=terms.deadline_s))
+        waits_until = min(waits_until, starts + timedelta(seconds=terms.deadline_s))
     return Order(key, "under_way", owner, recipe, terms, fingerprint, now, waits_until, tuple(parts))
+
+
+def terms_of(order: Order, part: Part, now: datetime) -> Terms:
+    """Return the terms of a part's job that is submitted `now`. Its `not_before_s` has run since the order."""
+    not_before_s = max(0, order.terms.not_before_s - max(0, (now - order.created).total_seconds()))
+    return replace(order.terms, key=part.job, not_before_s=not_before_s)
 
 
 def _job_key(order_key: str, seed: str, number: int) -> str:

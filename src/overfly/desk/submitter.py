@@ -8,8 +8,6 @@ from contextlib import suppress
 from datetime import datetime, timedelta
 from functools import partial, reduce
 
-from msgspec.structs import replace
-
 from overfly.api.on_behalf import WINDOW, side_by_side
 from overfly.desk import progress
 from overfly.desk.desk import Desk
@@ -151,10 +149,11 @@ class Submitter:
             return f"{order.owner} has no token that may order; ask an operator for one"
         if (histories := await self._histories_before(order, order.parts[number])) is None:
             return "the product of the period before, to compare with, is still under way"
+        now = await self._ground.now()
         await notes.write(lambda order, now: progress.with_tries(order, [number], now))
         if (part := self._wanted(order.key, number)) is None:
             return None
-        terms, is_series = replace(order.terms, key=part.job), order.standing and order.recipe == "change"
+        terms, is_series = progress.terms_of(order, part, now), order.standing and order.recipe == "change"
         job = (
             job_in_series(cut.tiles, terms, histories)
             if is_series

@@ -12,7 +12,7 @@ from overfly.orbits.earth import daylight, first_lit_noon_s, ground_point
 from overfly.orbits.kernel import Floats
 
 LAST_LIGHT_S = 2 * 3600
-"""A job does not start with less daylight left than this, which could be too little for an overflight."""
+"""Less daylight than this could be too little for an overflight, so a job waits for the next, if that is longer."""
 CAPTURES_PER_TURN = 16
 _LOOK_AHEAD_S = 2 * 86_400
 
@@ -67,6 +67,10 @@ def _opening_s(capture: Step, epoch: datetime, from_s: float) -> float:
             noon_s := first_lit_noon_s(up, epoch, from_s, until_s, capture.min_sun_elevation_deg)
         ) is not None:
             spans = allowed_spans(capture, epoch, max(from_s, noon_s - _LOOK_AHEAD_S), noon_s + 60).tolist()
-    if len(spans) > 1 and spans[0][0] == from_s and spans[0][1] < from_s + LAST_LIGHT_S:
+    if (
+        len(spans) > 1
+        and spans[0][0] == from_s
+        and spans[0][1] - from_s < min(LAST_LIGHT_S, np.ptp(spans[1]))
+    ):
         del spans[0]
     return float(spans[0][0]) if spans else np.inf

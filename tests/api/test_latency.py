@@ -4,6 +4,7 @@ import asyncio
 import math
 import random
 from statistics import fmean
+from unittest.mock import AsyncMock, Mock
 
 import httpx
 import msgspec
@@ -15,6 +16,7 @@ from starlette.responses import Response
 from overfly.api import deliveries
 from overfly.api.deliveries import Deliveries
 from overfly.api.latency import MOST_CUSTOMERS, with_latency
+from overfly.api.right_clock import with_right_clock
 from overfly.ground.records.archive import GIVEN_UP, ArchivedJob, Segment
 from overfly.ground.records.schema import HEAD, JOB, TOMBSTONE, Head, digest_key, encode
 from overfly.model.job import JobRecord
@@ -142,3 +144,11 @@ def test_a_bad_span_is_refused_by_name(query: str, monkeypatch: pytest.MonkeyPat
     monkeypatch.setattr(deliveries, "MOST_SEGMENTS", 5)
     answer = Site(ended_jobs(100, ["ann"])).ask(f"/v1/latency?{query}")
     assert answer.status_code == 422 and query.partition("=")[0] in answer.json()["reason"]
+
+
+def test_a_site_that_doubts_its_clock_tells_no_latency() -> None:
+    site = with_right_clock(Response(), Mock(has_just_woken=False, knows_the_time=False))
+    app = with_latency(site, Mock(report=AsyncMock(return_value={})), lambda: NOW_S)
+    transport = httpx.ASGITransport(lambda scope, *rest: app(scope | {"holder": Mock()}, *rest))
+    client = httpx.AsyncClient(transport=transport, base_url="http://site")
+    assert asyncio.run(client.get("/v1/latency")).status_code == 503

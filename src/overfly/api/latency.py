@@ -12,7 +12,9 @@ from starlette.types import ASGIApp, Receive, Scope, Send
 from overfly.api.access import OBSERVERS_TOO, holder_of
 from overfly.api.app import explain_errors
 from overfly.api.deliveries import Deliveries
-from overfly.api.replies import as_http_errors, as_json, refuse_other_parameters
+from overfly.api.replies import as_http_errors, as_json, refuse_other_parameters, respond
+from overfly.api.right_clock import doubts_clock
+from overfly.ground.network.calls import UNSURE
 from overfly.model.latency import DEFAULT_SPAN_S, Latency, LatencyReport
 
 _REPORT, _METRICS = "/v1/latency", "/metrics/latency"
@@ -32,7 +34,10 @@ def with_latency(site: ASGIApp, deliveries: Deliveries, now: Callable[[], float]
     explain_errors(app)
 
     async def route(scope: Scope, receive: Receive, send: Send) -> None:
-        await (app if scope["path"] in (_REPORT, _METRICS) else site)(scope, receive, send)
+        answer = site
+        if scope["path"] in (_REPORT, _METRICS):
+            answer = respond(UNSURE) if await doubts_clock(site, scope) else app
+        await answer(scope, receive, send)
 
     return route
 

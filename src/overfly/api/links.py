@@ -19,7 +19,7 @@ from overfly.aio.bridge import awaited
 from overfly.api.access import ON_TOKEN, holder_of
 from overfly.api.replies import as_http_errors, as_json, json_body, key_in, respond, segment_of
 from overfly.api.revocable import AnswerEnded, FindHolder, while_held
-from overfly.api.right_clock import BY_LINK
+from overfly.api.right_clock import BY_LINK, doubts_clock
 from overfly.ground.network.calls import UNSURE
 from overfly.ground.service.jobs import JobService
 from overfly.model.codec import Extensible, decode_json
@@ -33,12 +33,8 @@ from overfly.security.token_table import Token
 from overfly.security.tokens import Revoked, Tokens
 
 PREFIX = "/links/"
-_ASKS_THE_TIME = {
-    "method": "GET",
-    "path": "/v1/fleet/clock",
-    BY_LINK: True,
-    "holder": Principal("(expired links)", "observer"),
-}
+_EXPIRED_LINKS = Principal("(expired links)", "observer")
+"""They share one pace at the site, so that none uses up its maker's."""
 
 
 class Grant(Extensible, frozen=True):
@@ -103,14 +99,6 @@ def link_routes(service: JobService, tokens: Tokens) -> APIRouter:
 def with_links(public: ASGIApp, site: ASGIApp, tokens: Tokens) -> ASGIApp:
     """Pass a valid link to `site`, as its maker's request for the product. This runs in the API process."""
 
-    async def doubts_clock(scope: Scope, receive: Receive) -> bool:
-        async def note(message: Message) -> None:
-            codes.append(message.get("status"))
-
-        codes: list[int | None] = []
-        await site({**scope, **_ASKS_THE_TIME}, receive, note)
-        return 503 in codes
-
     async def route(scope: Scope, receive: Receive, send: Send) -> None:
         on_token = scope.pop(ON_TOKEN)
         if not scope["path"].startswith(PREFIX) or scope["method"] not in ("GET", "HEAD"):
@@ -148,9 +136,8 @@ def with_links(public: ASGIApp, site: ASGIApp, tokens: Tokens) -> ASGIApp:
         if maker is None:
             return await expired(scope, receive, send)
         if time.time() >= grant.until_unix_s:
-            return await (respond(UNSURE) if await doubts_clock(scope, receive) else expired)(
-                scope, receive, send
-            )
+            is_in_doubt = await doubts_clock(site, {**scope, "holder": _EXPIRED_LINKS})
+            return await (respond(UNSURE) if is_in_doubt else expired)(scope, receive, send)
         on_token(
             f"{PREFIX}{maker.name}"
         )  # Counted apart, so that readers never close their maker's connections.

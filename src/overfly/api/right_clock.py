@@ -6,8 +6,9 @@ The leader dates all other changes, and a site with a wrong clock does not lead.
 import asyncio
 
 from starlette.responses import Response
-from starlette.types import ASGIApp, Receive, Scope, Send
+from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
+from overfly.api.limits import replaying
 from overfly.api.replies import as_json
 from overfly.ground.network.membership import Membership
 from overfly.model.timeouts import SAMPLE_WALL_S
@@ -15,7 +16,8 @@ from overfly.model.timeouts import SAMPLE_WALL_S
 BY_LINK = "by_link"
 """The ASGI scope key which marks a request for a link, whose expiry this host's clock has judged."""
 _IN_DOUBT = "this site's clock is wrong, or too few sites are in touch to show it right; ask another"
-_READS = "/v1/backup", "/v1/outages", "/v1/expiry"
+_CLOCK = "/v1/fleet/clock"
+_READS = "/v1/backup", "/v1/outages", "/v1/expiry", "/v1/denials", "/v1/orbits", _CLOCK
 _CHANGES = tuple(
     f"/v1/{part}" for part in ("tokens", "expiry", "outages", "denials", "orbits", "forecast", "stapi")
 )
@@ -34,6 +36,18 @@ def with_right_clock(api: ASGIApp, membership: Membership) -> ASGIApp:
         await (refusal or api)(scope, receive, send)
 
     return route
+
+
+async def doubts_clock(site: ASGIApp, scope: Scope) -> bool:
+    """Ask the site about its clock, for the API process, which is about to answer the request `scope` by itself."""
+
+    async def note(message: Message) -> None:
+        codes.append(message.get("status"))
+
+    codes: list[int | None] = []
+    question = {**scope, "method": "GET", "path": _CLOCK, "query_string": b""}
+    await site(question, replaying(b"", asyncio.Future[Message]), note)
+    return 503 in codes
 
 
 def _goes_by_the_clock(scope: Scope) -> bool:

@@ -40,6 +40,18 @@ async def edit_webhook(world: World, *about: str, url: str = "http://receiver/")
 
 
 @played
+async def test_two_fleets_give_their_messages_different_ids() -> None:
+    ids = []
+    for world in (World(), World()):
+        await add_webhooks(world)
+        await edit_webhook(world, "job", "order")
+        await place(world, "port", 1)
+        await world.play(5 * HOUR_S)
+        ids += [its_id for _, its_id, _ in world.posts]
+    assert len(ids) == len(set(ids)) == 4
+
+
+@played
 async def test_a_webhook_that_is_put_again_is_called_at_its_new_url_only() -> None:
     world = World()
     await add_webhooks(world, "ada/own")

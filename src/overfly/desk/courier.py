@@ -147,7 +147,7 @@ class Courier:
         elif who is None:
             trouble = "its owner has no token"
         else:
-            trouble = await self._post(self._latest(), its_id, body)
+            trouble = await self._post(self._latest(), its_id + self._hook.salt, body)
         rounds = min(2 * self._rounds_to_rest + 1, _MOST_RESTED_ROUNDS) if trouble else 0
         self._rested_rounds, self._rounds_to_rest = 0, rounds
         if (hook := self._latest()).trouble != trouble:

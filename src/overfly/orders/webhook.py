@@ -25,6 +25,8 @@ class Webhook(Extensible, frozen=True):
     """Why its latest message has not been delivered."""
     by: str | None = None
     """The name on the token that put it last. It is called only while that name is its owner's, or in that team."""
+    salt: str = ""
+    """What sets the ids of its messages apart from those of any other webhook, as of another fleet."""
 
     @property
     def key(self) -> str:

@@ -53,9 +53,10 @@ def webhook_routes(desk: Desk) -> APIRouter:
         if not _NAME.fullmatch(name):
             raise InputError("name: use 1 to 64 letters, digits, _ or -")
         secret, origin = f"whsec_{base64.b64encode(secrets.token_bytes(24)).decode()}", origin_of(asked.url)
+        salt = secrets.token_hex(8)
         await books.refresh()
         while True:
-            new = Webhook(name, owner, asked.url, asked.about, secret, by=holder_of(request).name)
+            new = Webhook(name, owner, asked.url, asked.about, secret, by=holder_of(request).name, salt=salt)
             if not is_allowed(asked.url, books.get(Destinations)):
                 raise Refused(
                     f"url: webhooks may not go there; ask an operator for `overfly webhook allow {origin}`"

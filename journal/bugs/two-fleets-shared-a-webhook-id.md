@@ -1,0 +1,13 @@
+# Two fleets gave their messages the same `webhook-id`
+
+**Found by** independent testing with public reports and files (model-run), as a lead.
+
+**How it showed.** Two fleets told of jobs with the same key under the same id. A receiver that they share would drop the second as a repeat.
+
+**Cause.** The id followed from the key and the era alone.
+
+**Fix.** A new webhook gets a random salt, which ends each of its ids.
+
+**Tests.** `test_two_fleets_give_their_messages_different_ids` in `tests/desk/test_edits.py`.
+
+**Cost.** A webhook from an earlier release keeps its ids, so that a repeat across the upgrade is still known. To give it a salt, remove it and add it again.

@@ -1,5 +1,6 @@
 """Nodes that join and retire on real processes: in a run, under `overfly up`, and on a new host of a cluster."""
 
+import shutil
 from pathlib import Path
 
 import pytest
@@ -8,6 +9,7 @@ from playwright.sync_api import expect, sync_playwright
 from overfly.client import Client
 from overfly.model.overview import Overview
 from overfly.runtime.cluster.file import read_cluster
+from overfly.runtime.etcd.copies import RECORDS_FOLDER
 from overfly.workloads.faults import Fault
 from overfly.workloads.workload import Submission, write_workload
 from tests.cluster.browser import CHROMIUM, sign_in
@@ -15,7 +17,7 @@ from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, overfly, t
 from tests.cluster.hosts import NAMES, command, hosts_in
 from tests.cluster.test_hosts import SPEED
 from tests.cluster.test_run import JOBS, play
-from tests.cluster.test_up import up
+from tests.cluster.test_up import Up, up
 from tests.fleets import JOB, small
 from tests.new_orbits import Shift, write_changing_fleet
 
@@ -124,3 +126,25 @@ def test_a_host_joins_and_a_satellite_retires_under_load(tmp_path: Path) -> None
         assert others_files() == files
         assert [hosts.status(name)["crashes"] for name in (*NAMES, "new")] == [0] * 4
         hosts.check_record(played)
+
+
+def test_a_change_that_an_accepted_loss_has_forgotten_can_be_made_again(tmp_path: Path) -> None:
+    (fleet, _), data = changing_fleet(tmp_path), tmp_path / "data"
+
+    def change(running: Up) -> None:
+        command("fleet", "change", tmp_path / "version-2.toml", "--from", "+1", "--data", data)
+        with Client.from_folder(data, retry_for_s=PATIENCE_WALL_S) as operator:
+            settled_s = eventually(lambda: operator.fleet_versions().versions[0].settled_s, running.launcher)
+            eventually(
+                lambda: operator.fleet_versions().now_s > settled_s and are_heard(operator), running.launcher
+            )
+
+    with up(fleet, data) as first:
+        change(first)
+        first.launcher.terminate()
+        assert first.launcher.wait(PATIENCE_WALL_S) == 0
+    for records in data.glob(f"disks/nodes/*/{RECORDS_FOLDER}"):
+        shutil.rmtree(records)
+    with up(fleet, data) as second:
+        command("accept-loss", "--data", data)
+        change(second)

@@ -8,6 +8,7 @@ from overfly.dtn.almanac_keeper import AlmanacKeeper
 from overfly.model.almanac import Almanac, FleetVersion
 from overfly.model.fleet import Fleet
 from overfly.model.messages import NewVersions
+from overfly.model.roster import RosterChange
 from overfly.simulation.disk import MemoryDisk
 from tests.swarm.fleets import fleet_of
 
@@ -73,3 +74,27 @@ def test_a_satellite_that_goes_back_to_its_earlier_file_has_its_versions_again()
 def test_versions_stay_ended_once_ground_control_has_spoken_for_another_file() -> None:
     start(disk := full_disk(), NewVersions((), 1, 0), fleet=replace(FLEET, satellites=FLEET.satellites[:-1]))
     assert start(disk.after_crash()) == ()
+
+
+def keeper_of(name: str, disk: MemoryDisk, almanac: Almanac) -> AlmanacKeeper:
+    host = SimpleNamespace(name=name, disk=disk, now=lambda: NOW_S, log=lambda *_, **__: None)
+    (keeper := AlmanacKeeper(host, almanac.living(FLEET), almanac)).load()
+    return keeper
+
+
+def test_a_node_that_joins_anew_drops_the_version_that_first_had_it() -> None:
+    file = replace(FLEET, stations=(*FLEET.stations, replace(FLEET.stations[0], name="new", control=False)))
+    disk = MemoryDisk()
+    for from_s in (100, 900):
+        version = Almanac().next_version(
+            FLEET, FleetVersion.of(0, 0, from_s, (), nodes=RosterChange.listing(file)), 0
+        )
+        keeper_of("new", disk, almanac := Almanac([version]))
+        assert almanac.versions == (version,)
+
+
+def test_a_satellite_that_serves_again_forgets_only_its_retirement() -> None:
+    retirement = replace(THIRD, nodes=RosterChange(leaving=FLEET.names[:1]), settled_s=300.0)
+    start(disk := MemoryDisk(), NewVersions((SECOND, retirement), 3, 0))
+    keeper_of(FLEET.names[0], disk, Almanac()).serve_again()
+    assert start(disk.after_crash()) == (SECOND,)

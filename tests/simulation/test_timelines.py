@@ -215,3 +215,13 @@ def test_a_planned_burn_needs_no_later_read_of_the_records(
     flight.run(18_600)
     assert {event["from_s"] for event in flight.all("fleet_changed")} == {15_000}
     assert flight.degrees(4, 14_999, 15_000) == [0, 2]
+
+
+@pytest.mark.parametrize(("leaves_s", "degrees"), [(72_000, 30), (400, 0)])
+def test_a_satellite_takes_new_orbits_until_it_has_retired(
+    tmp_path: Path, leaves_s: int, degrees: int
+) -> None:
+    flight = Flight(tmp_path, "dense", shifts=[Shift(100, leaves_s, {}, leaving=["7"])])
+    flight.run(4 * 3600)
+    assert flight.hand_in(7, 20_000, 30).satellites == (("7",) if degrees else ())
+    assert flight.degrees(7, 20_000) == [degrees]

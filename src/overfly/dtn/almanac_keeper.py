@@ -57,7 +57,9 @@ class AlmanacKeeper:
                     self._note(int(key), heard_s)
                     continue
             disk.delete(_VERSIONS, key)
-        self._take(Almanac([carried] if carried else self._kept.versions or self.restored))
+        found = Almanac([carried] if carried else self._kept.versions or self.restored)
+        if self._almanac.digest in found.digests:  # Otherwise it has joined anew, after an accepted loss.
+            self._take(found)
         self.keep()
         self._keep_first()
 
@@ -128,6 +130,13 @@ class AlmanacKeeper:
             heard = Almanac()  # Ground control has carried nothing over, so the file's orbits hold.
         heard.settle(word.settled_s)
         self._take(heard.pruned())
+        self.keep()
+
+    def serve_again(self) -> None:
+        """Forget this node's retirement, which the records have lost. It would otherwise point for no contact."""
+        for version in self._almanac.with_nodes:
+            if version.nodes and self._host.name in version.nodes.leaving:
+                self._take(self._almanac.up_to(version.follows))
         self.keep()
 
     def keep(self) -> None:

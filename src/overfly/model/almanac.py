@@ -388,7 +388,7 @@ class Almanac:
                 raise InputError(
                     f"the fleet has no satellite {name}; leave it out, or hand in a whole fleet file"
                 )
-            elif name not in latest.leaving:
+            elif not latest.has_retired(name, from_s):
                 old = self.timeline(latest.satellites[latest.index[name]], from_s)
                 if (start_s := first_difference_s(old, since(timeline, from_s))) is not None:
                     new[name] = timeline

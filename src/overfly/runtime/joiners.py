@@ -7,8 +7,8 @@ join. They then have loopback addresses of their own, with the ports that are re
 import ipaddress
 from collections.abc import Iterator, Mapping
 
-from overfly.contacts.notices import COMMITTED, NoticeFile
-from overfly.model.almanac import Almanac
+from overfly.contacts.notices import COMMITTED, Notice, NoticeFile
+from overfly.model.almanac import FIRST_DIGEST, Almanac
 from overfly.model.fleet import Fleet
 from overfly.runtime.layout import LOOPBACK, Deployment, services_of
 from overfly.security.identity import Address
@@ -51,16 +51,25 @@ class HostVersions:
     def __init__(self, deployment: Deployment) -> None:
         self._deployment = deployment
         self._notice = NoticeFile(deployment.folders.contacts / COMMITTED, deployment.fleet)
-        self._almanac = Almanac(deployment.changes)
+        self._almanac, self._order = Almanac(deployment.changes), Notice().order
 
     def read(self) -> Almanac:
+        """A notice that is damaged, or is a deposed leader's, must switch no node on or off."""
         if not self._deployment.changes and self._notice.poll():
-            self._almanac.set(self._notice.read().versions)
+            notice = self._notice.read()
+            if notice.order >= self._order:
+                self._order = notice.order
+                self._almanac.set(notice.versions)
         return self._almanac
 
-    def joined_by(self, time_s: float) -> list[str]:
-        versions = (version for version in self.read().with_nodes if version.at_s <= time_s)
-        return [node for version in versions if version.nodes for node in version.nodes.joining]
+    def members(self, time_s: float) -> dict[str, int]:
+        """Return the nodes that are to run by the versions last `read`, with the digest of the first that has each."""
+        almanac, fleet = self._almanac, self._deployment.fleet
+        members, roster = dict.fromkeys(fleet.first.names, FIRST_DIGEST), almanac.roster(fleet)
+        for version in almanac.with_nodes:
+            if version.nodes and version.at_s <= time_s:
+                members |= dict.fromkeys(version.nodes.joining, almanac.digest_of(version.number))
+        return {node: digest for node, digest in members.items() if not roster.has_retired(node, time_s)}
 
     def take_on(self, roster: Fleet, node: str) -> bool:
         """Return whether a node that has joined is this host's to run."""

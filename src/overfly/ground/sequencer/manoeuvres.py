@@ -54,7 +54,7 @@ async def put_off(
     """Return the outlook with a later start for each move of which word can no longer come in time, if there is any."""
     pending = list(that_may_wait(outlook.almanac.versions, soonest_s))
     names = {name for version in pending for name in version.later} & (
-        state.behind.keys() - state.fleet.leaving.keys()
+        state.behind.keys() - state.fleet.retired.keys()
     )
     timelines = outlook.timelines(
         soonest_s, names.difference(outlook.waiting.satellites if outlook.waiting else ())

@@ -350,7 +350,8 @@ class Versions:
         )
         old_outages, new_outages = (Outages(one.roster(state.fleet)) for one in (before, after))
         for count, plan in enumerate(plans, 1):
-            loses_a_node = new_outages.crossing(plan, state.now_s) != old_outages.crossing(plan, state.now_s)
+            now_s = state.now_s
+            loses_a_node = new_outages.crossing(plan, now_s) != old_outages.crossing(plan, now_s)
             if loses_a_node or ((lost := new.losses(plan)).about and lost != old.losses(plan)):
                 touched.append(plan.job)
             if count % _JOBS_PER_TURN == 0:

@@ -20,7 +20,7 @@ import time
 from collections.abc import AsyncIterator, Iterator, Sequence
 
 from overfly.aio.rpc import Channel
-from overfly.model.almanac import Almanac
+from overfly.model.almanac import FIRST_DIGEST, Almanac
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.fleet import Fleet
 from overfly.model.timeouts import FROZEN_WALL_S, HUNG_WALL_S, ROUND_WALL_S, SAMPLE_WALL_S
@@ -308,21 +308,26 @@ class Supervisor:
         self._launched = True
 
     async def _follow_roster(self) -> None:
-        """A run leaves its retired nodes switched on, since its faults may still name them."""
-        versions, seen = HostVersions(self.deployment), set[str]()
+        """Run just the members of the roster. An accepted loss may take that back, and a node may then join anew.
+
+        A run leaves its retired nodes switched on, since its faults may still name them.
+        """
+        versions, own = HostVersions(self.deployment), set(self.names)
+        seen = dict.fromkeys(self.deployment.fleet.first.names, FIRST_DIGEST)
         while True:
-            roster, now_s = versions.read().roster(self.deployment.fleet), self.clock.now()
-            for name in versions.joined_by(now_s):
-                if name not in seen and not roster.has_retired(name, now_s):
-                    with self.trying_to_write(f"The keys of {name}"):
-                        if self._takes_on(versions, roster, name):
-                            self._add(name, roster)
-                            await self._fork(name, founding=False)
-                        seen.add(name)
-            for name in roster.retired.keys() & self._children.keys():
-                if self._children[name].wanted and roster.has_retired(name, now_s):
-                    await self.kill(name)
-                    self.names = [other for other in self.names if other != name]
+            roster = versions.read().roster(self.deployment.fleet)
+            members = versions.members(self.clock.now())
+            seen = dict(seen.items() & members.items())
+            for name in [name for name in self.names if name not in seen and self._children[name].wanted]:
+                await self.kill(name)
+                self.names = [other for other in self.names if other != name]
+            for name in [name for name in members if name not in seen]:
+                with self.trying_to_write(f"The keys of {name}"):
+                    if self._takes_on(versions, roster, name) if name in roster.joined else name in own:
+                        await self.gone(name)
+                        self._add(name, roster)
+                        await self._fork(name, founding=False)
+                    seen[name] = members[name]
             await asyncio.sleep(ROUND_WALL_S)
 
     def _takes_on(self, versions: HostVersions, roster: Fleet, name: str) -> bool:

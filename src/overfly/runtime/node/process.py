@@ -272,6 +272,8 @@ class NodeProcess:
             restored = NoticeFile(self._deployment.folders.contacts / RESTORED, self._fleet)
             core.almanac_keeper.restored = restored.read().versions
         core.start()
+        if name in self._fleet.retired and name not in host.true_orbits.roster(self._fleet).leaving:
+            core.almanac_keeper.serve_again()
         host.follow_world()
         await host.radio.start(core)
 

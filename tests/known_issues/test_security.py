@@ -1,48 +1,22 @@
-"""What an old token, a stopped fleet's port and a restart still give away."""
+"""What a lost disk and a flood still cost."""
 
-from pathlib import Path
-from unittest.mock import Mock
-
-import httpx
 import pytest
 
-from overfly.client.connection import Connection
-from overfly.dtn.signatures import Signer, satellite_key
-from overfly.model.messages import EndJobs
-from overfly.runtime.etcd.lineage import Mark
-from overfly.runtime.etcd.witnesses import Witnesses
+from overfly.dtn.signatures import Signer
 from tests.known_issues.marks import known_issue, promised
-from tests.runtime.test_new_token import witnesses_of
+from tests.security.test_connections import MEMBER, served_amid_strangers
+from tests.simulation.test_signatures import satellite_host, sent_at
 
 
-@known_issue("a site of a cluster knows the key under which it last served until it starts once more")
-def test_a_clusters_old_token_makes_no_mark(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    def start(secret: bytes) -> Witnesses:
-        folders = Mock(node=lambda _: tmp_path)
-        return witnesses_of(Mock(secret=secret, endorsed=frozenset(), folders=folders), "site", monkeypatch)
-
-    genuine = (old := start(b"old")).seal(Mark(1, 1))
-    (new := start(b"new")).seal(Mark(2, 1))
-    assert new.hear(genuine)
+@known_issue("a satellite without its disk cannot tell a replay from a command that was on its way")
+def test_no_control_bundle_is_taken_twice_by_a_satellite_that_has_lost_its_disk() -> None:
+    assert Signer(satellite_host(), on_ground=False).open_telecommand(bundle := sent_at(0.0))
     with promised():
-        assert new.hear(old.seal(Mark(1, 999))) is None
+        assert Signer(satellite_host(), on_ground=False).open_telecommand(bundle) is None
 
 
-@known_issue("over plain HTTP, nothing shows a client who listens before its first call")
-def test_a_new_client_with_only_a_url_gives_a_stranger_no_token(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(
-        httpx.HTTPTransport, "handle_request", stranger := Mock(return_value=httpx.Response(200))
-    )
-    Connection(["http://127.0.0.1:1"], "the-token")._call("GET", "/v1/fleet")
+@known_issue("before its first handshake, nothing tells an honest address from those of a flood")
+def test_a_flood_from_many_addresses_keeps_no_newcomer_out(monkeypatch: pytest.MonkeyPatch) -> None:
+    served = served_amid_strangers(monkeypatch, has_called_before=False)
     with promised():
-        assert "the-token" not in stranger.call_args.args[0].headers["Authorization"]
-
-
-@known_issue("a bundle is dated by its sender's clock, and a restart by its reader's")
-def test_no_control_bundle_is_taken_twice_from_a_clock_that_is_further_ahead_than_a_restart_takes() -> None:
-    ground = Signer(Mock(signing_key=b"key", now=lambda: 2.0, witness=Mock(sealed=b"")), on_ground=True)
-    bundle, host = ground.sign("a", EndJobs(())), Mock(signing_key=satellite_key(b"key", "a"), now=float)
-    assert Signer(host, on_ground=False).open_telecommand(bundle)
-    host.now = lambda: 1.0
-    with promised():
-        assert Signer(host, on_ground=False).open_telecommand(bundle) is None
+        assert MEMBER in served

@@ -25,6 +25,7 @@ from rasterio.errors import NotGeoreferencedWarning, RasterioError
 from overfly.imaging.clouds import is_cloud, without_clouds
 from overfly.imaging.grid import Grid
 from overfly.imaging.raster import Raster, Words, blank
+from overfly.imaging.scenes.pairs import by_shared_ground
 from overfly.imaging.scenes.resampling import affine_of as affine_of
 from overfly.imaging.scenes.scene import INFRARED_TAG, MIXED, UNKNOWN, Scene, unreadable
 from overfly.model.errors import InputError, SceneUnreadable
@@ -89,23 +90,15 @@ class Imagery:
 
     def seen(self, grid: Grid, time_s: float) -> Words:
         picture = blank(grid)
-        for _, _, layer in self._layers(grid, time_s):
-            np.copyto(picture, layer.words, where=picture == 0)
-            if picture.all():
-                break
+        for _, layer, is_on_top in self._on_top(grid, time_s):
+            np.copyto(picture, layer.words, where=is_on_top)
         return picture
 
     def clouded(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
-        found, is_open = (
-            np.zeros((grid.height, grid.width), np.bool_),
-            np.ones((grid.height, grid.width), np.bool_),
-        )
-        for _, scene, layer in self._layers(grid, time_s):
-            if (shown := is_open & layer.has_data).any():
-                scene.check_infrared()
-                found |= shown & (is_cloud(layer) | scene.blends_cloud(grid))
-            if not (is_open := is_open & ~shown).any():
-                break
+        found = np.zeros((grid.height, grid.width), np.bool_)
+        for scene, layer, is_on_top in self._on_top(grid, time_s):
+            scene.check_infrared()
+            found |= is_on_top & (is_cloud(layer) | scene.blends_cloud(grid))
         return found
 
     def hidden(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
@@ -114,20 +107,27 @@ class Imagery:
     def as_of_s(self, time_s: float) -> float:
         return next((date_s for date_s, _ in self._latest_first if -math.inf < date_s <= time_s), time_s)
 
-    def cloudless(self, grid: Grid, time_s: float) -> Words:
-        return self._clear_ground(grid, time_s, before_shown=False)
+    def cloudless(self, grid: Grid, time_s: float, present_s: float | None = None) -> Words:
+        return self._clear_ground(grid, time_s, present_s, before_shown=False)
 
-    def shown(self, grid: Grid, time_s: float) -> Words:
-        return self.seen(grid, time_s) * ~self.clouded(grid, time_s)
+    def shown(self, grid: Grid, time_s: float, present_s: float | None = None) -> Words:
+        picture, is_clear = blank(grid), ~self.clouded(grid, time_s)
+        for scene, layer, is_on_top in self._on_top(grid, time_s):
+            wanted = is_on_top & is_clear
+            np.copyto(picture, self._comparable(scene, grid, layer.words, wanted, present_s), where=wanted)
+        return picture
 
-    def earlier(self, grid: Grid, time_s: float) -> Words:
-        return self._clear_ground(grid, time_s, before_shown=True)
+    def earlier(self, grid: Grid, time_s: float, present_s: float | None = None) -> Words:
+        return self._clear_ground(grid, time_s, present_s, before_shown=True)
 
-    def _clear_ground(self, grid: Grid, time_s: float, *, before_shown: bool) -> Words:
+    def _clear_ground(
+        self, grid: Grid, time_s: float, present_s: float | None, *, before_shown: bool
+    ) -> Words:
         """Return each pixel from the latest scene in which it is clear.
 
         With `before_shown`, that scene must be of an earlier day than the one that a capture shows there.
         Specks that may be cloud leave a hole: if they are ground, an older scene would show an old change.
+        With `present_s`, the ground between them fills that hole.
         """
         picture, is_open = blank(grid), np.ones((grid.height, grid.width), np.bool_)
         before_s = np.full(picture.shape, np.nan if before_shown else np.inf)
@@ -135,12 +135,34 @@ class Imagery:
             clear = without_clouds(layer)
             if (settled := is_open & (date_s < before_s) & (clear != 0)).any():
                 scene.check_infrared()
-                np.copyto(picture, clear, where=settled & ~scene.blends_cloud(grid))
+                clear *= ~scene.blends_cloud(grid)
+                np.copyto(picture, self._comparable(scene, grid, clear, settled, present_s), where=settled)
             midnight_s = date_s - (self._epoch_s + date_s) % 86_400
             before_s[layer.has_data & np.isnan(before_s)] = min(midnight_s, date_s - _OVERFLIGHT_S)
             if not (is_open := is_open & ~settled).any():
                 break
         return picture
+
+    def _comparable(
+        self, scene: Scene, grid: Grid, words: Words, wanted: NDArray[np.bool_], present_s: float | None
+    ) -> Words:
+        """Return a scene's `words`, with each pixel of the same ground as in the scene that is shown at `present_s`."""
+        if present_s is not None:
+            for later, layer, is_on_top in self._on_top(grid, present_s):
+                if later is not scene and (is_paired := wanted & is_on_top).any():
+                    words = np.where(
+                        is_paired, by_shared_ground(scene, words, later, layer, is_paired), words
+                    )
+        return words
+
+    def _on_top(self, grid: Grid, time_s: float) -> Iterator[tuple[Scene, Raster, NDArray[np.bool_]]]:
+        """Yield each scene that a capture shows, with its picture and the pixels that it gives."""
+        is_open = np.ones((grid.height, grid.width), np.bool_)
+        for _, scene, layer in self._layers(grid, time_s):
+            if (is_on_top := is_open & layer.has_data).any():
+                yield scene, layer, is_on_top
+            if not (is_open := is_open & ~is_on_top).any():
+                break
 
     def _layers(self, grid: Grid, time_s: float) -> Iterator[tuple[float, Scene, Raster]]:
         for date_s, scene in self._latest_first:

@@ -4,6 +4,8 @@
 - Whatever is still too large is halved between two rows or columns of tiles, so that the cut costs no more tiles.
 """
 
+import hashlib
+import json
 import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
@@ -37,6 +39,10 @@ class Cut(Extensible, frozen=True):
     tiles: tuple[Tile, ...]
     bbox: tuple[float, float, float, float]
     area_km2: float
+
+    @property
+    def tiles_hash(self) -> str:
+        return hashlib.sha256(json.dumps(self.tiles).encode()).hexdigest()[:16]
 
 
 def cut_into_parts(shapes: list[BaseGeometry], tile_mb: float = TILE_MB) -> list[Cut]:
@@ -126,7 +132,16 @@ def _stretches(shape: BaseGeometry) -> Iterator[BaseGeometry]:
     for line in shapely.get_rings(shape) if shape.area else [shape]:
         positions = shapely.get_coordinates(shapely.segmentize(line, _STRETCH_DEG))
         for first in range(0, len(positions) - 1, _STRETCH_EDGES):
-            yield shapely.LineString(positions[first : first + _STRETCH_EDGES + 1])
+            yield from _opened(positions[first : first + _STRETCH_EDGES + 1].tolist())
+
+
+def _opened(positions: list[list[float]]) -> Iterator[BaseGeometry]:
+    """Yield a line in open pieces. GEOS widens a closed one as a ring, and loses ground if it is narrow."""
+    if positions[0] != positions[-1] or len(positions) == 2:
+        yield shapely.LineString(positions)
+    else:
+        middle = len(positions) // 2
+        yield from (*_opened(positions[: middle + 1]), *_opened(positions[middle:]))
 
 
 def _groups(shapes: list[BaseGeometry], side: int) -> Iterator[list[BaseGeometry]]:
@@ -138,7 +153,7 @@ def _groups(shapes: list[BaseGeometry], side: int) -> Iterator[list[BaseGeometry
         axes = (1, PITCH_DEG), (0, PITCH_DEG * lon_stretch(min(max(south, 0), north)))
         ways = (way(group, axis, pitch, side) for way in (_at_gaps, _halved) for axis, pitch in axes)
         if smaller := next((pieces for pieces in ways if len(pieces) > 1), None):
-            left += reversed(smaller)
+            left += filter(None, reversed(smaller))  # A half may have had only a spike of no width.
         else:
             yield group
 
@@ -169,7 +184,7 @@ def _halved(shapes: list[BaseGeometry], axis: int, pitch: float, side: int) -> l
             continue
         for half, frame in zip(halves, frames, strict=True):
             pieces = shapely.get_parts(shape & shapely.box(*frame))
-            half += [piece for piece in pieces if piece.geom_type == shape.geom_type]
+            half += [piece for piece in pieces if piece.geom_type == shape.geom_type and not piece.is_empty]
     return halves
 
 

@@ -60,12 +60,13 @@ class _Write(NamedTuple):
 class FencedWriter:
     def __init__(self, records: Records, term: int, has_stepped: Callable[[], bool] = bool) -> None:
         """Once the clock `has_stepped` in this term, nothing is written, since it may rest on a wrong time."""
-        self._records, self._has_stepped = records, has_stepped
+        self._records, self.has_stepped = records, has_stepped
         self.term = term
         self._queue: deque[tuple[_Write, Future[None]]] = deque()
         self._writing = False
         self._deposed = False
         self._last_batch: dict[str, int] = {}
+        self._for_next_batch: dict[str, bytes] = {}
         self._trail_counts = dict.fromkeys(TOPICS, 0)
         self.legacy: Callable[[], dict[str, bytes]] = dict
         """Returns the entries that keep what outlasts a plan. They are written with each plan's end or replacement."""
@@ -81,7 +82,7 @@ class FencedWriter:
             entry = await self._records.get(LEADER)
         except Unavailable as error:
             raise Deposed from error
-        if entry is None or entry.revision != self.term or self._has_stepped():
+        if entry is None or entry.revision != self.term or self.has_stepped():
             raise Deposed
 
     async def save(self, *jobs: tuple[JobRecord, LiveJob | None]) -> None:
@@ -153,13 +154,23 @@ class FencedWriter:
         """
         await self._commit(put, delete, {})
 
+    def add_to_next_batch(self, key: str, value: bytes) -> None:
+        """Have a small entry written no later than any write in order that is asked for from now on."""
+        self._for_next_batch[key] = value
+
+    async def flush(self) -> None:
+        """Write what waits for the next batch, if anything does."""
+        if self._for_next_batch:
+            await self._write(_Write({}))
+
     def _entry(self, act: Act) -> dict[str, bytes]:
         self._trail_counts[act.topic] += 1
         return records_of([act.numbered(self._trail_counts[act.topic])])
 
     def _write(self, write: _Write) -> Future[None]:
         written: Future[None] = Future()
-        self._queue.append((write, written))
+        self._queue.append((write._replace(put=write.put | self._for_next_batch), written))
+        self._for_next_batch = {}
         if not self._writing:
             spawn(self._drain())
         return written
@@ -206,7 +217,7 @@ class FencedWriter:
     async def _try_to_commit(
         self, put: dict[str, bytes], delete: tuple[str, ...], expect: Mapping[str, int]
     ) -> int | None:
-        if self._has_stepped():
+        if self.has_stepped():
             raise Deposed
         try:
             return await self._records.commit({LEADER: self.term, **expect}, put, delete)

@@ -131,3 +131,12 @@ def test_nothing_expires_at_a_station_while_its_clock_is_far_ahead(stage: Skewed
     for _ in range(40):
         assert store.expiry_clock() <= stage.now_s
         stage.run(0.1)
+
+
+def test_a_small_jump_of_the_leaders_clock_costs_no_shard_at_any_phase(stage: Skewed) -> None:
+    leader = stage.leader()
+    for _ in range(25):
+        for ahead_s, for_s in ((1.5, 5), (0, 5.02)):
+            stage.clocks.ahead_s[leader] = ahead_s
+            stage.run(for_s)
+    assert not stage.all("shard_lost") and not stage.all("failure")

@@ -86,6 +86,8 @@ class Membership:
         self._busy_since_s = self._caught_up_s = -math.inf
         self.woke_s = -math.inf
         """When this station last woke from a pause."""
+        self._dozed_s = -math.inf
+        """When that pause began."""
         self.first_tries = FirstTries(host, fleet, self.out_of_touch)
         self.speeds = Speeds(host)
         self.is_founding = False
@@ -252,7 +254,7 @@ class Membership:
         self._notice_lag()
         self.speeds.tick(has_woken=not self._is_recent(self._ticked_s))
         if not self._is_awake:
-            self.woke_s = self._host.now()
+            self._dozed_s, self.woke_s = self._ticked_s, self._host.now()
             self.first_tries.trouble(self._host.name)
         self._ticked_s = self._host.now()
         self._looks_s += [self._ticked_s] * (1 if self.stand_in.is_speaking else 2)
@@ -300,10 +302,15 @@ class Membership:
         return self._boot_s.get(station, -math.inf)
 
     def silent(self) -> set[str]:
+        """Return the stations that are not heard, unless this one's own pause or jump in time explains that."""
         if len(self._heard_s) < len(self._fleet.stations):
             joined = (one.name for one in self._fleet.stations if one.name not in self._heard_s)
             self._heard_s = dict.fromkeys(joined, -math.inf) | self._heard_s
-        return set(takewhile(lambda station: not self.hears(station), self._heard_s))
+        unheard = set(takewhile(lambda station: not self.hears(station), self._heard_s))
+        if not (unheard and self.has_just_woken):
+            return unheard
+        missed_s = (self._dozed_s if self._is_awake else self._ticked_s) - SILENT_WALL_S * self._host.speed
+        return {station for station in unheard if self._heard_s[station] <= missed_s}
 
     @property
     def leader(self) -> str | None:

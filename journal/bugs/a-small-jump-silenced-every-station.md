@@ -1,0 +1,13 @@
+# A small jump of the leader's clock silenced every station
+
+**Found by** `test_a_leader_whose_clock_is_set_back_a_little_keeps_its_term`, once a leader's start had one read less and its timers another phase.
+
+**How it showed.** The leader's clock stepped ahead by 1.5 s. It logged `station_silent` for healthy sites, and replaced both shards.
+
+**Cause.** A station counted as unreachable if it was unheard when the records last confirmed the term. After the jump, a confirmation could come before the first heartbeat.
+
+**Fix.** Just after its own pause or jump, a station takes only those for silent that were so before.
+
+**Tests.** That test, unchanged, and `test_a_small_jump_of_the_leaders_clock_costs_no_shard_at_any_phase`.
+
+**Cost.** A station that fails during such a pause is missed up to a wall second later.

@@ -6,13 +6,16 @@
 
 **Cause.** What had been accepted was kept only in memory.
 
-**A fix that we took out.** A reader accepted no bundle that was sent before it began. That compared two hosts' clocks, so a sender that was ahead could
+**The first fix.** A reader accepted no bundle that was sent before it began. That compared two hosts' clocks, so a sender that was ahead could
 still be replayed. It also dropped every honest bundle that was on its way during a restart or a change of leader.
 
 **Fix.** A satellite has each signature on its disk before it obeys, and forgets it once it is six hours old by both ends' clocks. A leader notes in the
 records how far it has read each satellite's telemetry, by that satellite's own times. The note goes with its next batch of writes, or within half a second.
 
-**What is left.** A satellite whose disk is erased, rolled back or damaged can take a command once more, which the first fix prevented. So can a leader take
+A satellite that starts on an empty or salvaged disk knows that it has forgotten, and keeps to the first rule. Without that, an erase let a replay through again.
+
+**What is left.** A satellite whose disk is rolled back can take a command once more, which the first fix prevented. So can an erased one, if the sender's
+clock is further ahead than the restart takes. And a leader can take
 the telemetry of its predecessor's last half second, if that led to no saved plan. Such a reader is in the same state whether the bundle had been delivered or
 is only late. So any rule either takes the replay or drops the honest bundle. We take it, as every simulation does, since those sign nothing.
 `tests/known_issues/test_security.py` shows the satellite's case.

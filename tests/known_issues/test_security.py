@@ -1,4 +1,4 @@
-"""What a lost disk and a flood still cost."""
+"""What an old disk and a flood still cost."""
 
 import pytest
 
@@ -8,11 +8,14 @@ from tests.security.test_connections import MEMBER, served_amid_strangers
 from tests.simulation.test_signatures import satellite_host, sent_at
 
 
-@known_issue("a satellite without its disk cannot tell a replay from a command that was on its way")
-def test_no_control_bundle_is_taken_twice_by_a_satellite_that_has_lost_its_disk() -> None:
-    assert Signer(satellite_host(), on_ground=False).open_telecommand(bundle := sent_at(0.0))
+@known_issue("a disk that has been rolled back looks like one that has missed nothing")
+def test_no_control_bundle_is_taken_twice_by_a_satellite_whose_disk_is_rolled_back() -> None:
+    satellite = Signer(host := satellite_host(), on_ground=False)
+    old_disk = host.disk.after_crash()
+    assert satellite.open_telecommand(bundle := sent_at(0.0))
+    host.now, host.disk = lambda: 60.0, old_disk
     with promised():
-        assert Signer(satellite_host(), on_ground=False).open_telecommand(bundle) is None
+        assert Signer(host, on_ground=False).open_telecommand(bundle) is None
 
 
 @known_issue("before its first handshake, nothing tells an honest address from those of a flood")

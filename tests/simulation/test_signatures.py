@@ -20,6 +20,7 @@ from overfly.model.messages import (
     Telemetry,
     encode,
 )
+from overfly.model.ports import DAMAGE
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.machine import Machine
 from overfly.simulation.radios import Radios
@@ -169,8 +170,22 @@ def test_no_control_bundle_is_taken_twice_from_a_clock_that_is_further_ahead_tha
 
 
 def test_a_command_that_is_on_its_way_through_a_restart_is_obeyed() -> None:
-    (host := satellite_host()).now = lambda: 60.0
+    Signer(host := satellite_host(), on_ground=False)
+    host.now, host.disk = lambda: 60.0, host.disk.after_crash()
     assert Signer(host, on_ground=False).open_telecommand(sent_at(0.0))
+
+
+@pytest.mark.parametrize("is_salvaged", [False, True], ids=["erased", "salvaged"])
+def test_a_satellite_that_has_lost_its_memory_takes_nothing_from_before_then(is_salvaged: bool) -> None:
+    Signer(host := satellite_host(), on_ground=False)
+    (salvaged := host.disk.after_crash()).put(DAMAGE, DAMAGE, b"a row is missing", b"")
+    assert Signer(host, on_ground=False).open_telecommand(sent_at(0.0))
+    host.disk = salvaged if is_salvaged else MemoryDisk()
+    for start_s in (60.0, 120.0):
+        host.now = Mock(return_value=start_s)
+        assert Signer(host, on_ground=False).open_telecommand(sent_at(0.0)) is None
+        host.disk.delete(DAMAGE, DAMAGE)
+    assert Signer(host, on_ground=False).open_telecommand(sent_at(90.0))
 
 
 def test_a_bundle_is_forgotten_once_it_is_old_by_the_clocks_of_both_ends() -> None:

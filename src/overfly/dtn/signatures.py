@@ -4,7 +4,7 @@ A signature is an HMAC-SHA256 (RFC 2104) of the body, the satellite's name, the 
 the protocol too, so no release obeys one that it cannot follow. Each satellite has its own key, which the control
 sites derive from theirs. A receiver remembers each signature until it expires, and so accepts a control bundle only
 once. A satellite has it on its disk before it obeys, and a leader hands down what it has read
-(`sequencer/read_telemetry.py`). A reader that has lost that memory cannot tell a replay from a late bundle.
+(`sequencer/read_telemetry.py`). A satellite that has lost that memory accepts nothing from before it started.
 
 A sender that is not sure that a bundle has crossed sends it again, so genuine bundles do arrive twice. A replay
 looks the same, and has no more effect. Neither is logged as a rejection: both are counted in an event of their own.
@@ -79,7 +79,8 @@ class _Rejected(Exception):
 class Signer:
     def __init__(self, host: Host, *, on_ground: bool) -> None:
         self._host, self._on_ground = host, on_ground
-        self._serial, self._accepted = count(), AcceptedBundles(None if on_ground else host.disk)
+        disk = None if on_ground or host.signing_key is None else host.disk
+        self._serial, self._accepted = count(), AcceptedBundles(disk, host.now())
         self._duplicates = 0
         self._counted_s = -math.inf
         self.sent_s = -math.inf
@@ -133,7 +134,8 @@ class Signer:
             raise _Rejected(f"{sender}: {codec.OTHER_PROTOCOL}")
         if not abs(now_s - signed.sent_s) <= LIFETIME_S:
             raise _Rejected("it is too old")
-        if tag.hex() in self._accepted:
+        self._accepted.note_time(now_s)
+        if self._accepted.may_have(tag.hex(), signed.sent_s):
             self.count_duplicate()
             return None
         # Either clock may be ahead, and be put right later. So a bundle is forgotten only once it is old by both.

@@ -23,7 +23,10 @@ The rules are in `ground/sequencer/updates.py`. The lines of `--changes`, and ch
 All figures are for Kestrel, with each satellite given its own orbit twice a day, on a shared machine.
 
 `python -m benchmarks fresh_orbits` played all 14 days at `7825b0da`: 13,440 updates in 356 versions, of which 266 were kept, in 1.4 MB.
-A day took 169 s of processor time at first, and about 400 s from day 12 on. The run was stopped before its closing check had ended.
+A day took 169 s of processor time at first, and about 400 s from day 12 on. The run was stopped before its closing check had ended, and [its record was false](bugs/the-fortnight-recorded-contacts-that-were-not-flown.md).
+
+With that mended, the small fleet's fortnight passes the check: 1,120 updates, and 140 jobs of 140 delivered. So does one day of Kestrel, whose check takes 9 s.
+Kestrel's whole fortnight takes over an hour on one core, and has not yet been seen through to its check. Its first eleven days took 150 s to 290 s each.
 
 The rules alone, without a simulation, took all 13,440 updates. The work for a new block grows over the ten days for which a plan is published, and then stays level.
 
@@ -34,6 +37,5 @@ The rules alone, without a simulation, took all 13,440 updates. The work for a n
 | 11 | 283 | 9.1 s |
 | 14 | 265 | 9.7 s |
 
-Those 265 versions were then put into a restored folder, and `overfly up` ran Kestrel on it at speed 10 on four cores. It served after about 150 s,
-delivered six jobs of six within 15 mission minutes, and logged no traceback. All satellites began with empty disks, and 52 nodes had heard of versions by the end.
-At that rate it would take about three hours to tell them all.
+Those 265 versions were then restored from a backup, and `overfly up` ran Kestrel on them twice, at speed 10 on three cores. Each run delivered six jobs of six within 20 mission minutes.
+In the first, it served after 207 s, and all 494 nodes had the latest version. That run logged 565 overruns, four silent stations and a traceback that was not kept. The second logged no traceback.

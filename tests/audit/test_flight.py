@@ -119,6 +119,18 @@ def test_each_satellite_is_held_to_its_own_hardware(
     draft.breaks(rule, saying)
 
 
+@pytest.mark.parametrize("killed_s", [401, 600])
+def test_a_step_drains_a_battery_until_a_kill_ends_it(draft: Draft, killed_s: float) -> None:
+    in_shadow(draft)
+    with_power(draft, compute_w=360)
+    draft.log(400, WORKER, "drawing", job="j", start=400, end=700, is_capture=False)
+    draft.fault(killed_s, "reboot", WORKER)
+    if killed_s == 401:
+        draft.passes()
+    else:
+        draft.breaks(Rule.POWER, f"{WORKER} has")
+
+
 @pytest.mark.parametrize("load", ["compute_w", "capture_w"])
 def test_work_that_was_abandoned_drains_a_battery_too(draft: Draft, load: str) -> None:
     in_shadow(draft)

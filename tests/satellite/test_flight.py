@@ -446,3 +446,12 @@ def test_the_log_shows_for_how_long_a_step_that_is_cut_short_has_drawn_energy() 
     b.until(1300)
     (paid,) = (fields for _, name, fields in b.events if name == "abandoned")
     assert 200 < paid["end"] - paid["start"] < 260 and not paid["is_capture"]
+
+
+def test_the_record_shows_a_capture_without_output_and_the_beginning_of_every_task() -> None:
+    b = Bench(fleet=POWERED)
+    too_large = replace(capture("a", 100), size_mb=2 * POWERED.satellite.storage_mb)
+    b.is_told(command(too_large))
+    b.until(200)
+    assert not starts_s(b, "captured")
+    assert starts_s(b, "drawing") == starts_s(b, "abandoned") == {"a": 100}

@@ -104,6 +104,8 @@ class Failure(Logged):
     store: str | None = None
     by: str | None = None
     """The satellite whose room was taken, and the job whose data took that room or a link's time."""
+    reported_s: float | None = None
+    """When that satellite had last told ground control what it held."""
     revision: int | None = None
     commanded: str | None = None
     """If a slow contact has held up a command, these name its plan and the node that it was for."""
@@ -238,7 +240,15 @@ class SpareDeclined(JobEvent, tag="spare_declined"):
 
 
 class Abandoned(JobEvent):
-    """A satellite with a battery has stopped a capture or a step of the job, for which it had paid since `start`."""
+    """A capture or a step of the job has run from `start` to `end`, and yields no output."""
+
+    start: float
+    end: float
+    is_capture: bool
+
+
+class Drawing(JobEvent):
+    """A battery has granted a capture or a step of the job, which began at `start`, its energy until `end`."""
 
     start: float
     end: float
@@ -333,7 +343,7 @@ Event = (
     Started | FleetChanged | Failure | Incident | Fault | Booked | Ordered | Replanned | Delivered | Failed
     | Captured | Computed | Saved | Superseded | Stored | Kept | Released | SetAside | ReadAgain
     | PassesDenied | DenialWithdrawn | RemovalAsked | RemovalFound | ProductDeleted | Expired | Uploaded
-    | Disturbance | SpareDeclined | Abandoned | Relayed
+    | Disturbance | SpareDeclined | Abandoned | Drawing | Relayed
 )  # fmt: skip
 
 

@@ -1,6 +1,6 @@
 """Checks the flight limits, where a fleet has them: the time to turn between captures, and the batteries' reserves.
 
-A capture or a step that was abandoned counts for as long as it ran. A step that was suspended by a
+A capture or a step that was abandoned or killed counts for as long as it ran. A step that was suspended by a
 pause is counted from its start to its end, which is the stricter reading of the contract. The captures of one exposure
 count once, by its aim.
 """
@@ -13,10 +13,11 @@ from typing import NamedTuple
 import numpy as np
 
 from overfly.audit.context import Audit
-from overfly.audit.events import Abandoned, Captured, Computed
+from overfly.audit.events import Abandoned, Captured, Computed, Drawing
 from overfly.audit.figures import Figures
 from overfly.audit.geometry import SPHERE_KM, Floats, Orbits, angle_deg, ground_points
 from overfly.audit.job_log import JobLog
+from overfly.audit.outages import KILLS
 from overfly.audit.verdict import Rule
 from overfly.model.fleet import Camera, Power
 from overfly.model.job import Step
@@ -48,7 +49,23 @@ def flight_work(audit: Audit, log: JobLog) -> list[FlightWork]:
         return []
     steps = log.job.step if log.job else {}
     captures = (_Capture(e, steps[e.step]) for e in log.all(Captured) if e.step in steps)
-    return [*captures, *log.all(Computed), *log.all(Abandoned)]
+    return [*captures, *log.all(Computed), *log.all(Abandoned), *_killed(audit, log)]
+
+
+def _killed(audit: Audit, log: JobLog) -> list[Abandoned]:
+    """Return the job's work that a kill has ended, of which the node could log only the beginning."""
+    endings: list[Captured | Computed | Abandoned] = [
+        *log.all(Captured),
+        *log.all(Computed),
+        *log.all(Abandoned),
+    ]
+    ended = {(e.node, round(e.start, 3)) for e in endings}
+    last_grants = {(e.node, round(e.start, 3)): e for e in log.all(Drawing)}
+    return [
+        Abandoned(e.t, e.node, e.job, e.start, max(e.start, kills[0].begin_s), e.is_capture)
+        for run, e in last_grants.items()
+        if run not in ended and (kills := audit.outages.during(e.node, e.t, e.end, KILLS))
+    ]
 
 
 def check_flight(audit: Audit, work: Sequence[FlightWork]) -> Figures:

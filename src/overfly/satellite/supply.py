@@ -49,6 +49,8 @@ class Consumer(Protocol):
     def tasks_to_run(self, job: str) -> Iterable[Task]:
         """Return the tasks in the job's command that wait or are under way."""
 
+    def has_made(self, task: Task) -> bool: ...
+
     def report_charge(self) -> None:
         """Send telemetry soon."""
 
@@ -87,12 +89,18 @@ class Supply:
 
     def draw(self, execution: Execution, finish: Callable[[], None]) -> Callable[[], None]:
         """Pay for a task that has just been allowed. Return what to call at its end, in place of `finish`."""
+
+        def finish_or_log() -> None:
+            finish()
+            self._log_if_fruitless(execution)
+
         if (battery := self._battery) is None:
-            return finish
+            return finish_or_log
         of_its_job = self._consumer.tasks_to_run(execution.task.output.job)
         load = self._loads[execution] = _first_load(battery, execution, of_its_job)
         load.is_open, load.is_booked = True, _is_in_slot(execution)
         battery.take(load)
+        self._log("drawing", execution, load.end_s)
         if not load.is_booked:
             self._consumer.report_charge()
 
@@ -109,6 +117,7 @@ class Supply:
 
         def ask_again() -> None:
             if load.is_open and extend(self._host.now() + GRANT_S):
+                self._log("drawing", execution, load.end_s)
                 self._host.at(load.end_s, ask_again)
             elif load.is_open:
                 self._cut_short(execution)
@@ -117,8 +126,9 @@ class Supply:
             is_borne = extend(self._host.now())
             self._close(execution)
             if is_borne:
-                finish()
+                finish_or_log()
             else:
+                self._log("abandoned", execution, min(load.end_s, self._host.now()))
                 self._cut_short(execution)
 
         if execution.step:
@@ -146,11 +156,22 @@ class Supply:
         self._consumer.give_up(execution, "battery_low", self._battery.doubt() if self._battery else "")
 
     def stop(self, execution: Execution) -> None:
-        """Stop paying for a task that will not end, and log it, since no other event shows its energy."""
-        if load := self._loads.get(execution):
-            task, paid = execution.task, {"start": load.start_s, "end": min(load.end_s, self._host.now())}
-            self._host.log("abandoned", job=task.output.job, is_capture=bool(task.target), **paid)
+        """Stop paying for a task that will not end, and log it, since no other event shows its time and energy."""
+        load, now_s = self._loads.get(execution), self._host.now()
+        self._log("abandoned", execution, min(load.end_s, now_s) if load else now_s)
         self._close(execution)
+
+    def _log_if_fruitless(self, execution: Execution) -> None:
+        if not any(map(self._consumer.has_made, execution.tasks)):
+            self._log("abandoned", execution, self._host.now())
+
+    def _log(self, event: str, execution: Execution, end_s: float) -> None:
+        task = execution.task
+        if task.target and not self._battery:
+            return  # A step keeps others waiting, but a capture costs only energy.
+        self._host.log(
+            event, job=task.output.job, is_capture=bool(task.target), start=execution.start_s, end=end_s
+        )
 
     def _close(self, execution: Execution) -> None:
         if self._battery and (load := self._loads.pop(execution, None)):

@@ -324,6 +324,9 @@ class Worker(Agent):
             about = [self.host.name]
             log_hold_up(self.host.log, "slow_step", about, [output.job], output, start=execution.start_s)
 
+    def has_made(self, task: Task) -> bool:
+        return task.output in self._assignments[task.output.job].made
+
     def report_charge(self) -> None:
         self._outbox.send_soon()
 

@@ -269,6 +269,15 @@ class FailureDetector:
         }
         return excused
 
+    def beyond_doubt(self, heard: Iterable[str]) -> "FailureDetector":
+        """Return a read-only copy with only those outages under way that the evidence proves.
+
+        Each begins when it was first noticed. A station that is `heard` has none if its witnesses may all have failed.
+        """
+        sure = self.excusing({name for name in heard if self.doubtful_witnesses(name)})
+        sure.down = {name: since_s + self._policy.notice_s for name, since_s in sure.down.items()}
+        return sure
+
     def heard_s(self, name: str) -> float:
         node = self._nodes.get(name)
         return node.heard_s if node else -math.inf

@@ -37,6 +37,8 @@ class Outlook(NamedTuple):
     """How late work on the ground may be. No repair is built on that either."""
     slack_s: float = 0
     """How much later than its node has said a step will end, if it is behind."""
+    needs_proof: bool = False
+    """Whether an outage counts only as far as it is beyond doubt. No repair is built on that."""
 
 
 class NodeFailed(NamedTuple):
@@ -91,6 +93,9 @@ class Timetable:
         if silent := self._holders.silent():
             leaving = (leaving or {}) | silent
         self.detector = state.detector.supposing(leaving) if leaving else state.detector
+        if outlook.needs_proof:
+            reached = (one.name for one in state.fleet.stations if one.name not in self._unreachable)
+            self.detector = self.detector.beyond_doubt(reached)
         self._radios = self.detector
         """Tells which stations cannot take a pass."""
         if outlook.patience_s:

@@ -6,6 +6,7 @@
 |---|---|---|
 | `cloudy` | the mask has found a capture too cloudy: see `retakes.py` | it keeps the job on time |
 | `plan_broken` | the product would come late, or never | there is one; on old news of a node, only if it is on time |
+| `plan_broken` | the same, but only by an outage that is in doubt; no failure is logged | it keeps the job on time |
 | `copy_lost` | a protected output is down to one holder: see `copies.py` | there is one |
 | `plan_broken` | other data has overstayed in room that the plan needs | it keeps the job on time |
 | `plan_broken` | a slow step has shown that later slots are too short: see `planning/slow_steps.py` | there is one |
@@ -63,6 +64,11 @@ class _Stall:
     since_s: float | None = None
     extended: frozenset[tuple[Output, str]] = frozenset()
     """The copies for which the job's storage reservations were last extended."""
+
+
+def _safely_by_s(record: JobRecord, live: LiveJob) -> float:
+    """Return by when a plan must deliver that is made only as a precaution."""
+    return max(record.due_s - live.unseen_s - SAFE_MARGIN_S, live.plan.delivery_s)
 
 
 class Replanner:
@@ -199,6 +205,9 @@ class Replanner:
         # If no new cause is found, keep blaming the nodes that caused the last repair.
         self.blamed = sorted(causes or live.revisions[-1].about)
         request = RequestPlan(cause, self.blamed, Terms(live.plan))
+        if is_delayed and self._may_be_sound(record, live, outlook):
+            self._setbacks.doubt(self.blamed)
+            return request.on(Terms(live.plan, _safely_by_s(record, live)))
         if not causes or not causes <= self._state.losses(live.plan).about:
             self._setbacks.notice_break(cause, self.blamed, estimate, live)
             if self._setbacks.suspects.take_turn_to_listen(estimate, live):
@@ -232,6 +241,15 @@ class Replanner:
             better.append(replace(last, caution="slack"))
         return request.on(*better, last)
 
+    def _may_be_sound(self, record: JobRecord, live: LiveJob, outlook: Outlook) -> bool:
+        """Return whether only an outage that is in doubt breaks the plan, and there is time to wait and see."""
+        state, plan, policy = self._state, live.plan, self._policy
+        last_s = record.due_s - live.unseen_s - policy.retry_s
+        if max(state.now_s, plan.delivery_s) > last_s or live.reruns + 1 >= policy.max_reruns:
+            return False
+        sure = JobEstimate(state, plan, self._telemetry, outlook._replace(needs_proof=True))
+        return not sure.is_delayed and not self._copies.short_of_backup(plan, sure)
+
     def _may_hold(self, live: LiveJob, causes: set[str]) -> bool:
         """Return whether all that is known against the nodes in `causes` dates from before the plan was made.
 
@@ -261,8 +279,11 @@ class Replanner:
         words = [word for word in self._reviews.rooms_taken.values() if word.revision == live.plan.revision]
         self._reviews.rooms_taken, blamed = {}, set[str]()
         for word in words:
+            reported_s = round(max(0.0, self._state.stores.reported_s(word.store)), 3)
             for by, about in word.takers.items():
-                self._setbacks.log("room_taken", about, live, store=word.store, by=by)
+                self._setbacks.log(
+                    "room_taken", about, live, {"reported_s": reported_s}, store=word.store, by=by
+                )
                 blamed.update(about)
         by_s = max(record.due_s - live.unseen_s, live.plan.delivery_s)
         terms = Terms(live.plan, by_s, full_s={word.store: word.from_s for word in words})
@@ -296,8 +317,7 @@ class Replanner:
         if live.reruns + 1 >= policy.max_reruns or live.plans_made > policy.many_revisions:
             return None
         self._reviews.outage_s = now_s + policy.retry_s
-        by_s = max(record.due_s - live.unseen_s - SAFE_MARGIN_S, plan.delivery_s)
-        return RequestPlan("outage", sorted(leaving), Terms(plan, by_s))
+        return RequestPlan("outage", sorted(leaving), Terms(plan, _safely_by_s(record, live)))
 
     def _if_good_news(self, record: JobRecord, live: LiveJob) -> Decision:
         """Request a faster plan if a node has come back or a step has run early, and the gain may be worthwhile.

@@ -115,7 +115,8 @@ class Overstays:
             in_orbit = (node for node in troubled if not state.fleet.is_station(node))
             troubled = {node for node in in_orbit if state.detector.was_out(node, since_s, state.now_s)}
         is_overdue = state.now_s > live.plan.delivery_s + state.fleet.policy.repair.overdue_s
-        if is_overdue or any(r.cause in REPAIRS and not r.about for r in live.revisions):
+        may_be_slow = troubled and state.now_s >= live.plan.delivery_s and state.performance.spread > 0
+        if is_overdue or may_be_slow or any(r.cause in REPAIRS and not r.about for r in live.revisions):
             troubled |= live.relied_on
         return troubled.union(*(r.about for r in live.revisions if r.cause != "outage"))
 

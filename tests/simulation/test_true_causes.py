@@ -2,6 +2,9 @@
 
 from pathlib import Path
 
+import pytest
+
+from overfly.runs.calls import Call
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_setbacks import naming, submit
 
@@ -16,19 +19,21 @@ def test_a_silent_plain_station_puts_no_admission_in_doubt(tmp_path: Path) -> No
     assert stage.all("failure", kind="station_silent") and not naming(stage)
 
 
-def test_a_leader_that_a_short_partition_deposes_names_its_other_side(tmp_path: Path) -> None:
+@pytest.mark.parametrize("call", ["get", "commit"])
+def test_a_leader_that_a_short_partition_deposes_names_its_other_side(tmp_path: Path, call: str) -> None:
     stage = Stage(tmp_path, chain("first"))
     stage.run(10_000)
     others = set(stage.world.fleet.sites) - {stage.leader()}
     records = stage.world.machines[stage.leader()].records
-    get = records.get
+    ask = getattr(records, call)
 
-    def get_in_a_partition(key: str) -> object:
-        records.get = get
+    def ask_in_a_partition(*arguments: object) -> object:
+        setattr(records, call, ask)
         stage.isolate(*sorted(others), for_s=1)
-        return get(key)
+        return ask(*arguments)
 
-    records.get = get_in_a_partition
+    setattr(records, call, ask_in_a_partition)
+    stage.world.call(stage.leader(), Call("submit", "b", chain("b")))
     stage.until("elected")
     assert submit(stage, chain(deadline_s=2500), waited_s=None).code == 201
     [doubt] = naming(stage)

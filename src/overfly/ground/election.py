@@ -184,6 +184,8 @@ class Election:
         term = await self._host.records.commit({LEADER: seen}, {LEADER: name.encode()})
         if term is not None:
             if entry is not None and seen != self.renewed_term:
+                if holder == name:  # Its last term may have ended with a write that got no answer.
+                    self._membership.first_tries.missed_majority(self._host.now())
                 # Count the old leader as faulty even if its heartbeats went on: its API may have been stuck.
                 self._membership.first_tries.trouble(holder)
             await self._become_leader(term, seen)

@@ -143,3 +143,17 @@ def test_no_late_piece_is_given_up_while_the_rest_of_its_output_is_being_written
         machine.core.store.take(piece, data, "punta-arenas")
         stage.run(machine.speed)
     assert len(stage.all("stored", job="x", node=machine.name)) == 50
+
+
+def test_a_simulated_station_writes_no_piece_while_its_loop_is_busy(tmp_path: Path) -> None:
+    """Otherwise the pieces of its passes could keep a slow disk busy for good, and no timer would ever fire."""
+    stage = Stage(tmp_path, chain())
+    stage.until("booked")
+    hops = (hop for transfer in stage.plan("a").transfers for hop in transfer.route)
+    down = next(hop for hop in hops if stage.world.fleet.is_station(hop.to))
+    while not stage.all("stored", node=down.to):
+        stage.until("stored")
+    stage.lag(down.to, 60)
+    stage.run(59)
+    assert len({event["t"] for event in stage.all("stored", node=down.to)}) == 1
+    assert stage.keeps_every_promise().figures["delivered"] == 1

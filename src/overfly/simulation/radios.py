@@ -339,13 +339,14 @@ class Radios:
             self._apply_miss(end)
         elif bundle is None:
             self._sever(end, 0)
-        elif (delays_s := self._randomness.delays_s(frame.sender, frame.receiver)) is None:
-            end.machine.core.receive(frame.sender, bundle)
         elif isinstance(bundle, DataBundle):
             # Noise can lose a data bundle but never duplicates or delays one, because that would exceed the contact's
             # capacity.
-            if delays_s:
-                end.machine.core.receive(frame.sender, bundle)
+            if (delays_s := self._randomness.delays_s(frame.sender, frame.receiver)) is None or delays_s:
+                # A busy loop writes no piece. As on a real host, one that it reads after the contact has not come.
+                end.machine.call(partial(self._receive_late, end, bundle))
+        elif (delays_s := self._randomness.delays_s(frame.sender, frame.receiver)) is None:
+            end.machine.core.receive(frame.sender, bundle)
         else:
             for delay_s in delays_s:
                 self._timeline.after(delay_s, partial(self._receive_late, end, bundle))

@@ -469,3 +469,17 @@ def test_a_copy_that_was_made_again_before_a_restart_takes_no_time_after_it(
     tell_of_loss(stage, "s-001")
     stage.run(BELIEVE_S)
     assert 2 not in pressing
+
+
+@pytest.mark.usefixtures("full_passes")
+def test_a_lost_copy_is_made_again_though_other_jobs_have_booked_every_empty_store(tmp_path: Path) -> None:
+    stage, lost = Stage(tmp_path, chain(not_before_s=86_400), shape="tight"), "s-001"
+    stage.until("booked")
+    book_all_but(stage, SIZE_MB / 2)
+    [(piece, data)] = cut(stage.plan("a").tasks[0].output, bytes(1), 1, SIZE_MB, {"cap": 1}, 2e5)
+    stage.world.machines[HOLDER].core.store.take(piece, data, lost)
+    stage.strike("dropout", lost)
+    stage.run(60)
+    tell_of_loss(stage, lost)
+    stage.run(3600)
+    assert stage.holders("a", "cap") > {HOLDER}

@@ -12,7 +12,10 @@ does not know of. An answer that has come stands for `ANSWER_STANDS_S`, since it
 A holder whose spare is refused, or that has long heard nothing, asks ground control too. If that answer is overdue, its
 spares say so, and a neighbour need not wait for one of its own. Otherwise each neighbour would begin the wait again.
 
-A job that has booked more than the other half may find its room taken, and is then named: see `taken_room.py`.
+A *pressing* piece has lost a copy to a fault, and so comes before the bookings that there are. It needs no loan, and
+leaves only a tenth of the store free, so that data can still pass through.
+
+A job that has booked more than is left may find its room taken, and is then named: see `taken_room.py`.
 """
 
 import math
@@ -33,7 +36,7 @@ WANT_S = 3600
 ASK_AGAIN_S = 600
 UNANSWERED_S = 1800
 ANSWER_STANDS_S = 2 * 3600
-_UNASKED_SHARE = 0.5
+_UNASKED_SHARE, _PRESSING_SHARE = 0.5, 0.9
 
 
 class Borrowing:
@@ -137,6 +140,8 @@ class Borrowing:
         now_s = self._host.now()
         if self._is_lent(size_mb):
             return self._store.used_mb + size_mb <= self._spare_storage.store_mb
+        if source_route.is_pressing:
+            return self._taken_mb() + size_mb <= _PRESSING_SHARE * self._spare_storage.store_mb
         has_no_leader = self.is_unanswered or (
             source_route.is_unanswered and now_s > self._answered_s + ANSWER_STANDS_S
         )

@@ -11,6 +11,18 @@ To keep the late piece outright would have been simpler, but breaks that rule.
 
 **Tests.** `test_a_site_whose_syncs_are_slow_stores_a_piece_in_time_when_it_comes_again`, `test_a_slow_piece_that_never_comes_again_is_deleted`, `test_a_job_is_delivered_though_no_station_ever_writes_a_piece_in_time`.
 
-**Cost.** Such a piece crosses twice. Custody signals have a third disposition, -2. A station that restarts meanwhile logs the piece as `kept`.
+**Cost.** Such a piece crosses twice. Custody signals have a third disposition, -2.
 
-**What remains.** A write that is over two wall seconds late counts as a stall, and its piece is still deleted: `test_a_station_whose_syncs_take_seconds_keeps_a_piece_from_a_satellite`.
+## Late pieces have a place of their own
+
+That fix left four faults. A restart counted a late piece as `kept`. A write that was over two wall seconds late was still deleted. A piece that came again was stored even after its pass.
+And the first pieces of a long output were given up before the last were written.
+
+**Fix.** Late pieces lie in a bucket that a starting node empties, however late they were. One from orbit waits until it expires, and others while their output keeps coming.
+A piece that comes again is `stored` as of that moment, since its bytes are durable. That is logged and confirmed only once a restart would find it too.
+
+**Tests.** `tests/simulation/test_late_pieces.py`.
+
+**Cost.** A late piece takes three syncs in place of one.
+
+**What remains.** A kill between a commit and its `stored` still gives a `kept` alone, which the contract allows. A satellite with slow syncs still takes nothing.

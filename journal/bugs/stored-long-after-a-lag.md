@@ -29,3 +29,15 @@ Three more of 2,400 new seeds with every family are open. None fails on later co
 Thirty mission seconds at any speed [kept a site with slow disks from storing anything](slow-disks-stopped-ground-control.md). The check allows a real host two wall seconds, and a simulation 60 mission seconds.
 So each driver now gives its stations half of that, as `stale_s`. A small piece that is older is fetched whether or not a lag was noticed, which should cover the first seed above.
 All three seeds pass, but their events differ again, so that proves nothing about the other two.
+
+## Short lags added up
+
+In swarm seed 100001053200473, at `031010c3`, a fetched piece lay unread for 72 s, though no timer was late enough to count as a lag.
+
+**Fix.** If any timer has been late since a stale piece was sent, the site first asks its sender whether it still has that output. A fetched piece that is dropped is now fetched again, where it was forgotten.
+
+**What failed.** To ask about every stale piece held up deliveries on a slow network that had no fault. So a piece that the network alone holds up is still stored: `tests/known_issues/test_slow_crossings.py`.
+
+**Tests.** `test_a_slow_site_stores_no_piece_that_its_sender_has_long_let_go` and `test_a_fetched_piece_that_is_read_late_is_stored_if_its_sender_still_has_it`.
+
+**Cost.** One round trip for such a piece.

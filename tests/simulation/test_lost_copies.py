@@ -13,6 +13,7 @@ from overfly.model import fleet
 from overfly.model.future import spawn
 from overfly.simulation.machine import Machine
 from overfly.simulation.terrestrial import Terrestrial
+from tests.pieces import cut
 from tests.simulation.stage import Stage, chain, job
 from tests.simulation.test_readiness import is_ready, until_ready
 
@@ -247,10 +248,7 @@ def test_a_piece_that_waited_out_a_pause_is_dropped_and_sent_again(
     assert stage.keeps_every_promise().figures["delivered"] == 1
 
 
-@pytest.mark.parametrize("is_fetched", [False, True])
-def test_a_slow_site_stores_no_piece_that_its_sender_has_long_let_go(
-    tmp_path: Path, lost: list[Loses], is_fetched: bool
-) -> None:
+def stores_a_piece_long_let_go(tmp_path: Path, lost: list[Loses], is_fetched: bool, lag_s: float) -> bool:
     stage = Stage(tmp_path, job("a", ("cap", "capture"), size_mb=100), shape="five-sites")
     unread = list[tuple[str, str, msg.Forward]]()
 
@@ -269,12 +267,39 @@ def test_a_slow_site_stores_no_piece_that_its_sender_has_long_let_go(
     ((sender, site, forward),) = unread
     machine = stage.world.machines[site]
     if is_fetched:
-        stage.lag(site, 80)  # That is too short to count as a freeze.
+        stage.lag(site, lag_s)  # That is too short to count as a freeze.
         stage.run(81)
         machine.core._take_fetched(sender, msg.encode(forward))
     else:
         machine.hear(sender, msg.encode(forward))
-    assert not stage.all("stored", node=site)
+    stage.run(600)
+    return bool(stage.all("stored", node=site))
+
+
+@pytest.mark.parametrize(("is_fetched", "lag_s"), [(False, 0), (True, 80), (True, 29)])
+def test_a_slow_site_stores_no_piece_that_its_sender_has_long_let_go(
+    tmp_path: Path, lost: list[Loses], is_fetched: bool, lag_s: float
+) -> None:
+    assert not stores_a_piece_long_let_go(tmp_path, lost, is_fetched, lag_s)
+
+
+@pytest.mark.parametrize("lag_s", [0, 80])
+def test_a_fetched_piece_that_is_read_late_is_stored_if_its_sender_still_has_it(
+    tmp_path: Path, lag_s: float
+) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=86_400))
+    stage.until("booked")
+    sender, site = (stage.world.machines[name] for name in stage.world.fleet.sites[-2:])
+    stage.run(300)
+    [(piece, data)] = cut(stage.plan("a").tasks[0].output, b"1", 1, 10, {"cap": 1}, 2e5)
+    sender.core._forward = lambda *_: None
+    sender.core.store.take(piece, data, "s-000")
+    forward = msg.Forward(sender.name, piece, data, stage.now_s)
+    stage.lag(site.name, lag_s)
+    stage.run(81)
+    site.core._take_fetched(sender.name, msg.encode(forward))
+    stage.run(10)
+    assert stage.all("stored", node=site.name)
 
 
 def with_products(folder: Path, shape: str, count: int) -> tuple[Stage, set[str]]:

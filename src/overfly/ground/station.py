@@ -30,7 +30,14 @@ from overfly.model.job import Answer, Delivery
 from overfly.model.messages import Holding, MissedContact
 from overfly.model.plan import Output
 from overfly.model.ports import StationHost
-from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, ROUND_WALL_S, SAMPLE_WALL_S, SILENT_WALL_S
+from overfly.model.timeouts import (
+    BEAT_WALL_S,
+    CALL_WALL_S,
+    POLL_WALL_S,
+    ROUND_WALL_S,
+    SAMPLE_WALL_S,
+    SILENT_WALL_S,
+)
 from overfly.model.vetting import Implausible
 
 REPEATS_PER_WALL_S = 20
@@ -55,7 +62,13 @@ class StationCore(Agent):
             host, fleet, self.store, self.membership, self.calls, self.report_damage, self._report_holdings
         )
         self._transfer = PieceTransfer(
-            host, fleet.settings, self.store, self.calls, self.products.shelf.has_output, self._take_fetched
+            host,
+            fleet.settings,
+            self.store,
+            self.calls,
+            self.products.shelf.has_output,
+            self._take_fetched,
+            self.read,
         )
         self._passes = StationPasses(host, contacts, self.links)
         self._for_leader = Outbox(host, lambda leader, encoded: host.tell(leader, encoded))
@@ -67,6 +80,8 @@ class StationCore(Agent):
         self._forwarded_s = host.now()
         self._frozen_s, self._thawed_s = host.frozen_s, -math.inf
         self._ticked_s, self._lagged_s = host.now(), -math.inf
+        self._slowed_s = -math.inf
+        """When a timer was last late at all."""
         self._first_sent_s: dict[str, float] = {}
         """When each site sent the first heartbeat that came while this station's clock read `_heard_at_s`."""
         self._heard_at_s = -math.inf
@@ -152,11 +167,9 @@ class StationCore(Agent):
                 self._passes.follow_almanac()
             case msg.Uplink():
                 self.forwarder.forward(message.control_bundle)
-            case msg.Forward(piece=piece) if len(message.data) <= PUSH_AGAIN_BYTES and self._is_stale(
-                message.sent_s
-            ):
+            case msg.Forward() if len(message.data) <= PUSH_AGAIN_BYTES and self._is_stale(message.sent_s):
                 # A fetch shows whether its sender still has it. A larger one may just have met a slow network.
-                self._transfer.offered(msg.Offer(message.station, piece.output, (piece.index,)))
+                self._transfer.fetch_again(message)
             case msg.Forward():
                 self._take_forwarded(message)
             case msg.Offer():
@@ -292,17 +305,41 @@ class StationCore(Agent):
             self.calls.reply(request, answer)
 
     def _take_fetched(self, station: str, encoded: bytes) -> None:
-        if isinstance(message := self.read(station, encoded), msg.Forward):
+        if not isinstance(message := self.read(station, encoded), msg.Forward):
+            return
+        if self.has_kept_waiting(message.sent_s):
+            self._transfer.fetch_again(message)
+        else:
             self._take_forwarded(message)
 
     def _take_forwarded(self, forward: msg.Forward) -> None:
+        if self.has_kept_waiting(forward.sent_s):
+            return
+        if forward.sent_s < self._slowed_s and self._is_stale(forward.sent_s):
+            spawn(self._store_if_still_held(forward))
+        else:
+            self._store_forwarded(forward)
+
+    async def _store_if_still_held(self, forward: msg.Forward) -> None:
+        """Store a piece that has been long on its way only on word that its sender has not let it go.
+
+        Lags that are each too short to count can add up, and then cannot be told from a slow network.
+        """
+        if (held_s := await self._transfer.last_held_s(forward)) is None:
+            return
+        if self.has_kept_waiting(held_s):
+            self._transfer.fetch_again(forward)
+        else:
+            self._store_forwarded(forward)
+
+    def _store_forwarded(self, forward: msg.Forward) -> None:
         piece, data = forward.piece, forward.data
-        if piece.index in self.store.pieces(piece.output) or self.has_kept_waiting(forward.sent_s):
+        if piece.index in self.store.pieces(piece.output):
             return
         if self.store.take(piece, data, forward.station) is not None:
             self._piece_stored(piece.output)
         elif self.store.awaits(piece):
-            self._transfer.offered(msg.Offer(forward.station, piece.output, (piece.index,)))
+            self._transfer.fetch_again(forward)
 
     def has_kept_waiting(self, sent_s: float) -> bool:
         """Return whether a piece that was sent at `sent_s` may have lain unread while this station was frozen or slow.
@@ -322,6 +359,8 @@ class StationCore(Agent):
     def _notice_lag(self) -> None:
         if (now_s := self.host.now()) > self._ticked_s + ROUND_WALL_S * self.host.speed:
             self._lagged_s = now_s
+        if now_s > self._ticked_s + (BEAT_WALL_S + POLL_WALL_S) * self.host.speed:
+            self._slowed_s = now_s
 
     def _notice_thaw(self) -> None:
         if (frozen_s := self.host.frozen_s) > self._frozen_s:

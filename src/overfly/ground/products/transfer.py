@@ -5,6 +5,7 @@ queue gigabytes for a slow site. Bytes that are too few for that are sent in pla
 """
 
 import math
+from collections import Counter
 from collections.abc import Callable, Sequence
 
 from overfly.dtn.index import Held
@@ -16,6 +17,7 @@ from overfly.model.future import spawn
 from overfly.model.job import Answer
 from overfly.model.plan import Output
 from overfly.model.ports import Host
+from overfly.model.real_sizes import WAITING_BYTES
 from overfly.model.timeouts import PATIENCE_WALL_S
 
 PUSH_AGAIN_BYTES = 64 * 1024
@@ -33,10 +35,12 @@ class PieceTransfer:
         calls: Calls,
         is_stored: Callable[[Output], bool],
         take: Callable[[str, bytes], None],
+        read: Callable[[str, bytes], msg.Message | None],
     ) -> None:
         """`take` is given each encoded `Forward` that is fetched, and the station that sent it."""
         self._host, self._settings, self._store, self._calls = host, settings, store, calls
-        self._is_stored, self._take = is_stored, take
+        self._is_stored, self._take, self._read = is_stored, take, read
+        self._waiting_bytes = Counter[str]()
         self._offered: dict[str, dict[tuple[Output, int], None]] = {}
         """The pieces that are still to be fetched, for each station that is being fetched from."""
 
@@ -70,6 +74,32 @@ class PieceTransfer:
         pieces.update(((offer.output, index), None) for index in offer.pieces[: MAX_OFFERED - len(pieces)])
         if idle:
             spawn(self._collect(offer.station))
+
+    def fetch_again(self, forward: msg.Forward) -> None:
+        self.offered(msg.Offer(forward.station, forward.piece.output, (forward.piece.index,)))
+
+    async def last_held_s(self, forward: msg.Forward) -> float | None:
+        """Ask the sender of a piece whether it still has that output, and return when it had, if it does.
+
+        The piece waits in memory meanwhile. So if too much of one station's does, it is fetched again later.
+        """
+        station, output, size_bytes = (
+            forward.station,
+            forward.piece.output,
+            len(forward.data) + PUSH_AGAIN_BYTES,
+        )
+        if self._waiting_bytes[station] >= WAITING_BYTES:
+            self.fetch_again(forward)
+            return None
+        self._waiting_bytes[station] += size_bytes
+        answer = await self._calls.ask_while_heard(station, msg.AskReport, output.job)
+        self._waiting_bytes[station] -= size_bytes
+        if answer.body is None or not isinstance(
+            report := self._read(station, answer.body), msg.StationReport
+        ):
+            return None
+        outputs = [arrival.output for arrival in report.arrivals] + [spare.output for spare in report.spares]
+        return report.at_s if output in outputs else None
 
     def _forward(self, held: Held) -> msg.Forward | None:
         data = self._store.read(held)

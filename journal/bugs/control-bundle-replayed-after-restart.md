@@ -30,4 +30,6 @@ swarm were played with keys:
 | by the clocks | 3,422 | 312 | 13 |
 | by what is durable | 3,411 | 283 | 14 |
 
-With the new rule, seed 200000093 left a piece on six satellites for three hours. It passes without keys, and why it differs was not traced.
+That was before an emptied satellite kept to the first rule. In that run, seed 200000093 left a piece on too many satellites for over three hours. Its copies grew
+to 13 during 14 elections, fell to five, and stayed at five or six for two more hours. The new rule had dropped two overtaken messages, over an hour
+before that. Why those five were not thinned is not known. With later code the seed takes another course, and passes.

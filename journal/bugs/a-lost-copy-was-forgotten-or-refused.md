@@ -13,12 +13,12 @@ And neighbours whose stores were a fifth to a half empty refused such pieces, si
 
 **Cost.** A sync for each spare, and for each change in what is lost. Each figure is of one run of seeds 3619319 and 13619319.
 
-| | before | memory alone | room alone |
-|---|---|---|---|
-| pieces alone for over an hour | 79, 56 | 86, 68 | 43, 37 |
-| longest wait, min | 126, 128 | 110, 144 | 109, 133 |
-| failed jobs | 29, 11 | 17, 12 | 28, 10 |
+| | before | memory alone | room alone | both |
+|---|---|---|---|---|
+| pieces alone for over an hour | 79, 56 | 86, 68 | 43, 37 | 40, 25 |
+| longest wait, min | 126, 128 | 110, 144 | 109, 133 | 88, 86 |
+| failed jobs | 29, 11 | 17, 12 | 28, 10 | 15, 11 |
 
-**Why jobs fail there.** Of the [29 that failed](link-time-was-taken-and-not-used.md), 25 found too little storage for a repair. The count moves between 17 and 29 with small changes, so one run cannot blame a rule.
+**Why jobs fail there.** Of the [29 that failed](link-time-was-taken-and-not-used.md), 25 found too little storage for a repair. The count moves between 15 and 29 with small changes, so one run cannot blame a rule.
 
-**What remains.** Waits of two hours. Four fifths of the spares that satellites stored had two running holders already, and two thirds of all spares' airtime went to pieces that the peer had or refused.
+**What remains.** Waits of an hour and a half. Before the fix, four fifths of the spares that satellites stored had two running holders already, and two thirds of all spares' airtime went to pieces that the peer had or refused.

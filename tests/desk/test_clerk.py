@@ -384,3 +384,20 @@ async def test_a_part_that_has_waited_keeps_the_start_of_its_order(
     await world.play(6 * HOUR_S)
     [job] = world.admitted.values()
     assert job.not_before_s == pytest.approx(max(0, 3 - waits_h) * HOUR_S, abs=HOUR_S / 4)
+
+
+@played
+async def test_an_order_follows_the_jobs_whose_deliveries_a_new_era_has_lost() -> None:
+    world = World()
+    await add_webhooks(world, "ada/own")
+    await place(world, "port", 2)
+    await world.play(3 * HOUR_S)
+    first, second = (change.job for change in world.latest.values())
+    traces = replace(second, owner="", fingerprint="")
+    for job, status, share in (first, "partly_delivered", 0.5), (traces, "failed", 0):
+        world.write(replace(job, status="failed", delivery=None, reason="the fleet was restored"))
+        await world.play(HOUR_S)
+        [order] = world.books.all(Order)
+        assert (order.status, order.share_covered) == (status, share) and "restored" in order.reason
+    told = {its_id: json.loads(body)["type"] for _, its_id, body in world.posts}
+    assert {"order.delivered", "order.partly_delivered", "order.failed"} <= set(told.values())

@@ -206,7 +206,7 @@ class Books:
                 put[_EDITION] = codec.encode(None)
             if isinstance(new, Order | StandingOrder) and new.ended:
                 delete.append(area_key(new))
-                put |= self._news_of(new) if isinstance(new, Order) else {}
+                put |= self._news_of(new, old) if isinstance(new, Order) else {}
         if act is not None:
             count = await awaited(self.records.get(count_key(act.topic)))
             expect[count_key(act.topic)] = revision_of(count)
@@ -224,7 +224,9 @@ class Books:
                 if await self.swap((old, new)):
                     return
 
-    def _news_of(self, order: Order) -> dict[str, bytes]:
+    def _news_of(self, order: Order, old: Kept | None) -> dict[str, bytes]:
+        """A message that corrects an order's end has an id of its own, or a receiver would drop it as a repeat."""
+        correction = [order.reason] if isinstance(old, Order) and old.ended else []
         data = {
             name: getattr(order, name) for name in ("key", "status", "share_covered", "reason", "standing")
         }
@@ -233,6 +235,8 @@ class Books:
         )
         hooks = (hook for hook in self.all(Webhook) if hook.owner == order.owner and "order" in hook.about)
         return {
-            news_prefix(hook) + message_id("order", order.key, order.created): codec.encode(message)
+            news_prefix(hook) + message_id("order", order.key, order.created, *correction): codec.encode(
+                message
+            )
             for hook in hooks
         }

@@ -3,6 +3,7 @@
 - A part's job has a key that follows from the order alone, and ground control admits a key once. So a job is made once,
   however many desks submit it, and however often.
 - A part only moves forward, and one that has ended never changes. One that ends without a product has a reason.
+- The exception is a delivered part whose job has lost its delivery in a new era. That part ends again, as its job did.
 - A try can be held up for any time. So it is written down before it begins, and a part with an open try is *in doubt*.
   Such a part ends without a job only once it is given up, and ground control has then refused its key.
 - A part's job is its order's owner's. If somebody else's job has taken the key, the part moves on to another.
@@ -78,9 +79,12 @@ def with_jobs(order: Order, records: Sequence[JobRecord], epoch: datetime, now: 
     latest = {record.key: record for record in records}
 
     def following(number: int, part: Part) -> Part:
-        if (record := latest.get(part.job)) is None or part.ended:
+        if (record := latest.get(part.job)) is None:
             return part
-        if record.owner != order.owner:
+        if part.ended:
+            if not _has_lost_delivery(order, part, record):
+                return part
+        elif record.owner != order.owner:
             return replace(part, job=_job_key(order.key, part.job, number), status="waiting", expected=None)
         if not record.ended and record.status in _STAGES[: _STAGES.index(part.status)]:
             return part
@@ -93,6 +97,12 @@ def with_jobs(order: Order, records: Sequence[JobRecord], epoch: datetime, now: 
         return replace(_sure(part), status=record.status, reason=reason, expected=expected)
 
     return _with_parts(order, tuple(following(*it) for it in enumerate(order.parts)), now)
+
+
+def _has_lost_delivery(order: Order, part: Part, record: JobRecord) -> bool:
+    """A record that was made from a job's traces has no fingerprint, and may lack its owner."""
+    is_its_job = record.owner == order.owner or not record.fingerprint
+    return is_its_job and part.status == "delivered" and record.status in ("failed", "cancelled")
 
 
 def _sure(part: Part) -> Part:
@@ -197,6 +207,5 @@ def _with_parts(order: Order, parts: tuple[Part, ...], now: datetime) -> Order:
         return replace(order, status="delivered", ended=now)
     status: OrderStatus = "partly_delivered" if len(missing) < len(parts) else "failed"
     reason = f"no product for {len(missing)} of {len(parts)} parts; for the first, {missing[0].reason}"
-    return replace(
-        order, status="cancelled" if order.status == "cancelling" else status, reason=reason, ended=now
-    )
+    is_cancelled = order.status in ("cancelling", "cancelled")
+    return replace(order, status="cancelled" if is_cancelled else status, reason=reason, ended=now)

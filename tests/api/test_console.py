@@ -32,6 +32,7 @@ FLEET = {
     "site": "alpha",
     "role": "analyst",
     "clock": CLOCK,
+    "unheard_sites": [],
 }
 
 
@@ -180,6 +181,14 @@ def test_control_sites_that_are_down_are_named(site: Site, tmp_path: Path) -> No
     as_an_operator(site, tmp_path)["down"] = {"oregon": 100, "s-001": 100}
     expect(site.page.locator("#warnings")).to_have_text("these control sites are down: oregon")
     assert "live" not in site.page.inner_text("#age")
+
+
+def test_an_analyst_sees_that_a_control_site_is_down(site: Site) -> None:
+    fleet = site.answers["fleet"] = FLEET | {"stations": [{"name": "oregon", "control": True}]}
+    site.open()
+    expect(site.page.locator("#age")).to_contain_text("live")
+    fleet["unheard_sites"] = ["oregon"]
+    expect(site.page.locator("#age")).to_have_text("control sites down: 1")
 
 
 def test_an_analyst_sees_that_admission_is_paused(site: Site) -> None:

@@ -65,6 +65,7 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
             "clock": clock(),
             "interval_s": INTERVAL_S,
             "is_led": site.serving,
+            "unheard_sites": site.membership.unheard(),
             "refusing": "paused" if lead and lead.is_paused else "disk" if site.full_disks() else None,
         }
         return as_json(200, nodes | here)

@@ -40,7 +40,7 @@ const sources = {
   expiry: jobs.expiry,
 };
 const targetS = () => 60 * (Number($("#target").value) > 0 ? Number($("#target").value) : TARGET_MINUTES);
-let { is_led: isLed, refusing } = fleet;
+let { is_led: isLed, refusing, unheard_sites: unheard } = fleet;
 let admission = {};
 let orbits = { decayed: new Set(), unreached: [], doubts: [] };
 let overview = null;
@@ -101,7 +101,8 @@ function drawHeader() {
 }
 
 function sitesDown() {
-  return fleet.stations.filter(({ name, control }) => control && Object.hasOwn(overview?.down ?? {}, name)).map(({ name }) => name);
+  const isDown = (name) => unheard.includes(name) || Object.hasOwn(overview?.down ?? {}, name);
+  return fleet.stations.filter(({ name, control }) => control && isDown(name)).map(({ name }) => name);
 }
 
 function drawWarnings() {
@@ -207,7 +208,7 @@ setInterval(drawHeader, 200);
 setInterval(() => document.hidden || drawJobs(), 1000);
 sources.fleet.poll(async () => {
   const latest = await get("fleet");
-  ({ is_led: isLed, refusing } = latest);
+  ({ is_led: isLed, refusing, unheard_sites: unheard } = latest);
   // Nodes are numbered by the roster, so the page begins again when one has joined or retired.
   if (rosterOf(latest) !== rosterOf(fleet)) location.reload();
 });

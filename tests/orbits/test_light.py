@@ -50,3 +50,17 @@ def test_a_job_passes_up_the_last_light_only_for_a_longer_one(next_day_s: float,
     capture = replace(capture, window=(epoch, epoch + timedelta(seconds=dawn_s + next_day_s)))
     job, now_s = Job("a", (capture, Step("out", "downlink", ("cap",))), start="when_possible"), dusk_s - 6000
     assert start_of(job, epoch, now_s) == pytest.approx(now_s if starts_now else dawn_s, abs=5)
+
+
+@pytest.mark.parametrize("deadline_s", [3 * 3600, 30 * 3600])
+def test_a_job_starts_no_sooner_than_a_deadline_before_winter_leaves_its_last_capture(
+    deadline_s: int,
+) -> None:
+    winter = datetime(2027, 1, 4, tzinfo=UTC)
+    south = Step("cap", "capture", size_mb=1, lat=58.2, lon=12, min_sun_elevation_deg=10)
+    north = replace(south, id="north", lat=58.8)
+    last_s = allowed_spans(north, winter, 0, 30 * DAY_S)[0, 0]
+    dawns_s = allowed_spans(south, winter, 0, last_s)[:, 0]
+    assert dawns_s[0] + deadline_s < last_s
+    job = Job("a", (south, north), deadline_s=deadline_s, start="when_possible")
+    assert start_of(job, winter, 0) == pytest.approx(dawns_s[dawns_s > last_s - deadline_s][0], abs=5)

@@ -12,7 +12,7 @@ from overfly.simulation.run import simulate
 from overfly.workloads.faults import Fault, write_faults
 from overfly.workloads.scenario import Scenario
 from overfly.workloads.workload import Submission, run_limit_s, write_workload
-from tests.simulation.stage import SUBMITTED_S, Stage, chain
+from tests.simulation.stage import SUBMITTED_S, Stage, chain, slow_join
 from tests.swarm.fleets import fleet_of
 from tests.swarm.jobs import Json
 
@@ -49,6 +49,16 @@ def test_a_job_that_waits_for_daylight_has_its_whole_deadline_from_the_next_morn
     summary = json.loads((tmp_path / "record/summary.json").read_text())
     assert summary["late"] == 0 and summary["wait_p50_s"] < 7200
     assert run_limit_s([Submission(SUBMITTED_S, waits)], FLEET) == pytest.approx(record.start_s + 12 * HOUR_S)
+
+
+def test_a_job_waits_until_one_deadline_spans_the_daylight_of_its_captures(tmp_path: Path) -> None:
+    waits = asking(slow_join() | {"start": "when_possible"}, min_sun_elevation_deg=10, size_mb=200)
+    waits["steps"][1] |= {"lat": -20, "lon": -88}  # It is dark there, and afternoon at the first capture.
+    stage = Stage(tmp_path, waits)
+    stage.busy_until_s = 20 * HOUR_S
+    assert Rule.LATE in rules_broken_if_it_had_asked(stage, tmp_path, waits | {"deadline_s": 20 * HOUR_S})
+    record = stage.record("a")
+    assert (record.status, record.start_s) == ("delivered", pytest.approx(12.2 * HOUR_S, abs=900))
 
 
 def test_an_outage_of_ground_control_is_not_passed_off_as_a_wait_for_daylight(tmp_path: Path) -> None:

@@ -86,13 +86,14 @@ class Executions:
         """Flag a job whose start, and so its deadline, was put off past a time that allowed one of its captures.
 
         Only the time from the try that was admitted counts, since ground control may not have heard the earlier ones.
+        If all captures need daylight, no time counts whose deadline would pass before the last of them has any.
         """
         booked_s = log.all(Booked)[0].t
         asked_s = max((call.sent for call in log.submits if call.sent <= booked_s), default=log.submitted_s)
         earliest_s = asked_s + job.not_before_s
         fleet, step_s = self._audit.fleet, 60
-        time_s = np.arange(earliest_s, log.start_s - step_s, step_s)
-        # The last daylight of the day of the order may be passed over, and so may that at the opening of a window.
+        time_s = np.arange(earliest_s, log.start_s + job.deadline_s, step_s)
+        allowed = []
         for step in (step for step in job.steps if step.op == CAPTURE):
             from_s, until_s = step.window_s(fleet.epoch)
             _, up = ground_points(np.full(len(time_s), step.lat), np.full(len(time_s), step.lon))
@@ -100,7 +101,13 @@ class Executions:
                 -90 if step.min_sun_elevation_deg is None else step.min_sun_elevation_deg + _SUN_MODEL_DEG
             )
             is_lit = 90 - angle_deg(orbits.sun(time_s), up) >= least_deg
-            allowed_s = time_s[is_lit & (from_s <= time_s) & (time_s <= until_s)]
+            allowed.append((step, from_s, time_s[is_lit & (from_s <= time_s) & (time_s <= until_s)]))
+        if all(step.min_sun_elevation_deg is not None for step, _, _ in allowed):
+            firsts_s = (times_s.min(initial=log.start_s + job.deadline_s) for _, _, times_s in allowed)
+            earliest_s = max([earliest_s, *(first_s - job.deadline_s for first_s in firsts_s)])
+        # The last daylight of the day of the order may be passed over, and so may that at the opening of a window.
+        for step, from_s, times_s in allowed:
+            allowed_s = times_s[times_s < log.start_s - step_s]
             if (allowed_s > max(from_s, earliest_s) + _LAST_LIGHT_S).any():
                 return self._audit.flag(
                     Rule.LATE,

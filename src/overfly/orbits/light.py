@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from datetime import datetime
+from typing import NamedTuple
 
 import numpy as np
 
@@ -35,30 +36,53 @@ def start_of(job: Job, epoch: datetime, submitted_s: float) -> float:
 
     A job whose captures do not become possible in 30 days, as in the polar night, starts at once and is refused.
     """
-    return _start_from(job, submitted_s, list(_openings_s(job, epoch, submitted_s)))
+    *_, start_s = _starts_s(job, epoch, submitted_s)
+    return start_s
 
 
 async def start_in_turns(job: Job, epoch: datetime, submitted_s: float, clock: Clock) -> float:
     """Return the same as `start_of`, but let a site's other work run meanwhile. A job may have hundreds of captures."""
-    openings_s = []
-    for opening_s in _openings_s(job, epoch, submitted_s):
-        openings_s.append(opening_s)
-        if len(openings_s) % CAPTURES_PER_TURN == 0:
+    starts_s = []
+    for start_s in _starts_s(job, epoch, submitted_s):
+        starts_s.append(start_s)
+        if len(starts_s) % CAPTURES_PER_TURN == 0:
             await next_turn(clock)
-    return _start_from(job, submitted_s, openings_s)
+    return starts_s[-1]
 
 
-def _openings_s(job: Job, epoch: datetime, submitted_s: float) -> Iterator[float]:
-    captures = () if job.start == "now" else (step for step in job.steps if step.op == CAPTURE)
-    return (_opening_s(capture, epoch, submitted_s + job.not_before_s) for capture in captures)
+class _Opening(NamedTuple):
+    first_s: float
+    """When a capture is first allowed."""
+    chosen_s: float
+    """The same, unless that is the last of a day's light, which is passed over."""
 
 
-def _start_from(job: Job, submitted_s: float, openings_s: list[float]) -> float:
-    start_s = min(openings_s, default=np.inf)
-    return start_s if start_s <= submitted_s + MAX_NOT_BEFORE_S else submitted_s + job.not_before_s
+def _starts_s(job: Job, epoch: datetime, submitted_s: float) -> Iterator[float]:
+    """Yield a provisional start after each capture that is looked at, and then the job's start.
+
+    That is its captures' first opening. As winter ends, daylight reaches one capture days before another. If no
+    deadline could span them, the search begins again, one deadline before the last of them has light.
+    """
+    start_s = from_s = submitted_s + job.not_before_s
+    captures = [] if job.start == "now" else [step for step in job.steps if step.op == CAPTURE]
+    for is_second_search in (False, True):
+        first_s, last_s = np.inf, -np.inf
+        for capture in captures:
+            opening = _opening(capture, epoch, from_s)
+            first_s, last_s = min(first_s, opening.chosen_s), max(last_s, opening.first_s)
+            yield start_s
+        if first_s > submitted_s + MAX_NOT_BEFORE_S:
+            break
+        spans_all = last_s < first_s + job.deadline_s
+        if spans_all or not is_second_search:
+            start_s = first_s
+        if spans_all or last_s == np.inf or any(it.min_sun_elevation_deg is None for it in captures):
+            break
+        from_s = last_s - job.deadline_s
+    yield start_s
 
 
-def _opening_s(capture: Step, epoch: datetime, from_s: float) -> float:
+def _opening(capture: Step, epoch: datetime, from_s: float) -> _Opening:
     from_s = max(from_s, capture.window_s(epoch)[0])
     spans = allowed_spans(capture, epoch, from_s, from_s + _LOOK_AHEAD_S).tolist()
     if not spans and capture.min_sun_elevation_deg is not None:
@@ -67,10 +91,13 @@ def _opening_s(capture: Step, epoch: datetime, from_s: float) -> float:
             noon_s := first_lit_noon_s(up, epoch, from_s, until_s, capture.min_sun_elevation_deg)
         ) is not None:
             spans = allowed_spans(capture, epoch, max(from_s, noon_s - _LOOK_AHEAD_S), noon_s + 60).tolist()
+    if not spans:
+        return _Opening(np.inf, np.inf)
+    first_s = spans[0][0]
     if (
         len(spans) > 1
         and spans[0][0] == from_s
         and spans[0][1] - from_s < min(LAST_LIGHT_S, np.ptp(spans[1]))
     ):
         del spans[0]
-    return float(spans[0][0]) if spans else np.inf
+    return _Opening(first_s, spans[0][0])

@@ -3,6 +3,7 @@
 from datetime import timedelta
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import pytest
 from msgspec.structs import replace
@@ -10,11 +11,12 @@ from msgspec.structs import replace
 from overfly.dtn.almanac_keeper import AlmanacKeeper
 from overfly.ground.records.schema import VERSION
 from overfly.ground.records.trail import search
+from overfly.ground.sequencer.preparation import Preparation
 from overfly.ground.sequencer.updates import Outlook, Update
 from overfly.ground.sequencer.version_records import first_orbits_entry, writes_for
 from overfly.model.almanac import Almanac, FleetVersion
 from overfly.model.fleet import Fleet
-from overfly.model.future import spawn
+from overfly.model.future import Future, spawn
 from overfly.model.roster import RosterChange
 from overfly.model.trail import TrailQuery
 from tests.new_orbits import Shift
@@ -62,6 +64,23 @@ def test_fresh_orbits_outlast_an_upgrade_whose_file_has_other_nodes(
         flight.world.cluster.commit({}, first_orbits_entry(Outlook(old, Almanac())), ())
     inherit(flight, old, replace(flight.draft(0, 0, 0.01), number=2))
     assert flight.degrees(0, 50_000) == [0.01]
+
+
+def test_no_schedule_goes_by_the_files_orbits_while_later_ones_are_carried_over(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def held_up(*given: Any) -> bool:
+        await prepared
+        return await is_done_soon(*given)
+
+    flight, prepared, is_done_soon = Flight(tmp_path), Future[None](), Preparation.is_done_soon
+    monkeypatch.setattr(Preparation, "is_done_soon", held_up)
+    old = replace(flight.world.fleet.first, satellites=flight.world.fleet.first.satellites[:-1])
+    inherit(flight, old, replace(flight.draft(0, 0, 0.01), number=2))
+    assert answer(flight, service(flight).schedules((), 5, None, None)).code == 503
+    prepared.resolve(None)
+    flight.run(300)
+    assert answer(flight, service(flight).schedules((), 5, None, None)).code == 200
 
 
 def test_elements_of_a_later_epoch_that_come_with_the_upgrade_hold(tmp_path: Path) -> None:

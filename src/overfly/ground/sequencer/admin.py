@@ -109,6 +109,8 @@ class Admin:
 
     async def _answer(self, message: OperatorMessage) -> Answer:
         match message:
+            case AskSchedules() if self._versions.is_carrying_over:
+                return Answer(503, reason="the latest orbits are being taken over; ask again in a moment")
             case AskSchedules():
                 return await self._schedules.answer(message)
             case AskOverview():

@@ -82,6 +82,11 @@ class Versions:
     def _outlook(self) -> Outlook:
         return Outlook(self._state.fleet, self._state.contacts.almanac, self._waiting, self._filed)
 
+    @property
+    def is_carrying_over(self) -> bool:
+        """Whether the contacts are still those of the fleet file's orbits, though the records have later ones."""
+        return self._waiting is not None and self._waiting.is_carried_over
+
     def with_doubts(self, vitals: Vitals) -> Vitals:
         """Add the figures on orbits to `vitals`. They are worked out once an hour, and for each new version."""
         state = self._state
@@ -121,8 +126,7 @@ class Versions:
 
         That waits for any orbits that are to be carried over, since word without them makes a satellite drop its own.
         """
-        is_carrying_over = self._waiting and self._waiting.is_carried_over
-        if (almanac := self._state.contacts.almanac).versions or (self._ended and not is_carrying_over):
+        if (almanac := self._state.contacts.almanac).versions or (self._ended and not self.is_carrying_over):
             told = almanac.versions[len(almanac.carried_over) :]
             fresh = sum(self._state.now_s < version.at_s + NOTICE_S for version in told)
             unsure = (version.follows for version in manoeuvres.that_may_wait(told, self._state.now_s))

@@ -17,7 +17,7 @@ from overfly.api.access import holder_of
 from overfly.api.replies import as_json, key_in, respond
 from overfly.api.waiting import waiting_for
 from overfly.ground.service.jobs import JobService
-from overfly.imaging.product import HEAD_BYTES
+from overfly.imaging.product import HEAD_BYTES, describe
 from overfly.model.errors import InputError, Unavailable
 from overfly.model.future import spawn
 from overfly.model.job import Answer, JobRecord
@@ -61,11 +61,21 @@ def product_routes(service: JobService) -> APIRouter:
                 break
         return Answer(200, record, body=head)
 
+    async def old_titles(request: Request, record: JobRecord, head: bytes) -> dict[str, str] | Answer:
+        """Return the titles of a product's satellites that a later fleet file has left out. Its history has them."""
+        shots = (await _made(partial(describe, head))).shots
+        if not (gone := {shot.satellite for shot in shots} - service.fleet.index.keys()):
+            return {}
+        history = await awaited(service.history(record.key, holder_of(request)))
+        if isinstance(history, Answer):
+            return history if history.code == 503 else {}
+        return {task.node: task.title for task in history.tasks if task.node in gone and task.title}
+
     # GEOS and Pillow are imported late, because satellites are forked from the process that loads this module.
-    def item_of(record: JobRecord, head: bytes, job_url: str) -> dict[str, object]:
+    def item_of(record: JobRecord, head: bytes, job_url: str, titles: dict[str, str]) -> dict[str, object]:
         from overfly.orders.stac import stac_item
 
-        return stac_item(service.fleet, record, head, f"{job_url}/product", f"{job_url}/quicklook")
+        return stac_item(service.fleet, record, head, f"{job_url}/product", f"{job_url}/quicklook", titles)
 
     def png_of(head: bytes) -> bytes:
         from overfly.imaging.quicklook import quicklook
@@ -101,8 +111,10 @@ def product_routes(service: JobService) -> APIRouter:
         answer = await head_of(request, key)
         if answer.body is None or answer.record is None:
             return respond(answer)
+        if isinstance(titles := await old_titles(request, answer.record, answer.body), Answer):
+            return respond(titles)
         job_url = f"{request.base_url}v1/jobs/{key}"
-        item = await _made(partial(item_of, answer.record, answer.body, job_url))
+        item = await _made(partial(item_of, answer.record, answer.body, job_url, titles))
         return as_json(200, item, {"Content-Type": "application/geo+json"})
 
     @routes.get("/quicklook")

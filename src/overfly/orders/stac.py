@@ -6,6 +6,7 @@ view furthest off nadir, and `overfly:captures` lists every tile's.
 """
 
 import math
+from collections.abc import Mapping
 from datetime import timedelta
 from statistics import fmean
 
@@ -29,9 +30,17 @@ _PARALLELS = 256
 
 
 def stac_item(
-    fleet: Fleet, record: JobRecord, head: bytes, product_href: str, quicklook_href: str
+    fleet: Fleet,
+    record: JobRecord,
+    head: bytes,
+    product_href: str,
+    quicklook_href: str,
+    old_titles: Mapping[str, str] = {},
 ) -> dict[str, object]:
-    """Return the STAC item of a delivered job. `head` is the product, or the first parts of a large one."""
+    """Return the STAC item of a delivered job. `head` is the product, or the first parts of a large one.
+
+    `old_titles` are those of satellites that the fleet no longer lists.
+    """
     assert record.delivery is not None and record.ended_s is not None, "only for a delivered job"
 
     shown = describe(head)
@@ -48,7 +57,7 @@ def stac_item(
         "id": record.key,
         "bbox": [round(edge, 5) for edge in shown.bounds.bbox],
         "geometry": footprint(shown.shots),
-        "properties": _properties(fleet, shown, record.ended_s)
+        "properties": _properties(fleet, shown, record.ended_s, {**old_titles, **fleet.titles})
         | {"overfly:attempts": record.delivery.attempts},
         "links": [],
         "assets": {
@@ -117,7 +126,9 @@ def _ground(shot: Shot) -> float:
     return min(within or math.inf, window.ground)
 
 
-def _properties(fleet: Fleet, shown: Provenance, created_s: float) -> dict[str, object]:
+def _properties(
+    fleet: Fleet, shown: Provenance, created_s: float, titles: Mapping[str, str]
+) -> dict[str, object]:
     def when(time_s: float) -> str:
         return f"{(fleet.epoch + timedelta(seconds=time_s)).replace(tzinfo=None).isoformat('T', 'seconds')}Z"
 
@@ -131,7 +142,7 @@ def _properties(fleet: Fleet, shown: Provenance, created_s: float) -> dict[str, 
         "end_datetime": when(shots[-1].time_s + (camera or fleet.satellite).capture_s),
         "created": when(created_s),
         "constellation": fleet.name.lower(),
-        **({"platform": fleet.titles.get(satellites[0], satellites[0])} if len(satellites) == 1 else {}),
+        **({"platform": titles.get(satellites[0], satellites[0])} if len(satellites) == 1 else {}),
         "view:off_nadir": round(steepest.off_nadir_deg, 2),
         "view:azimuth": round(steepest.azimuth_deg % 360, 2),
         **({} if shown.is_detections else _grid_properties(shown)),

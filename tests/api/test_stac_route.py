@@ -1,0 +1,39 @@
+"""A product's STAC item stays as it was when the fleet changes."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
+
+import httpx
+from fastapi import FastAPI
+from msgspec.structs import replace
+from starlette.types import Receive, Scope, Send
+
+from overfly.api.products import product_routes
+from overfly.imaging.imager import Imager
+from overfly.imaging.raster import Shot
+from overfly.model.future import spawn
+from overfly.model.job import Answer, Delivery, JobRecord
+from overfly.model.principal import FIRST_OPERATOR
+from tests.fleets import small
+
+
+def test_the_platform_keeps_its_title_once_the_fleet_file_has_left_its_satellite_out() -> None:
+    shot = Shot("b-007", 38, 23.6, 700, 41.5, -20)
+    product = Imager(fleet := small()).capture(shot, 3000, product=True)
+    delivery = Delivery("cap", {"cap": 1}, "0" * 64, 3000)
+    record = JobRecord("a", "delivered", "f", "routine", 0, 10800, 3000, ended_s=3010, delivery=delivery)
+    history = SimpleNamespace(tasks=[SimpleNamespace(node=shot.satellite, title="SAT-206")])
+    service = SimpleNamespace(
+        fleet=replace(fleet, satellites=tuple(it for it in fleet.satellites if it.name != shot.satellite)),
+        product=lambda *_: spawn(AsyncMock(return_value=Answer(200, record))()),
+        history=lambda *_: spawn(AsyncMock(return_value=history)()),
+        part=AsyncMock(return_value=product),
+    )
+    (app := FastAPI()).include_router(product_routes(service))  # type: ignore[arg-type]
+
+    async def as_operator(scope: Scope, receive: Receive, send: Send) -> None:
+        await app({**scope, "holder": FIRST_OPERATOR}, receive, send)
+
+    client = httpx.AsyncClient(transport=httpx.ASGITransport(as_operator), base_url="http://site")
+    assert asyncio.run(client.get("/v1/jobs/a/stac")).json()["properties"]["platform"] == "SAT-206"

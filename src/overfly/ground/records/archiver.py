@@ -18,6 +18,9 @@ Why no admitted job is ever forgotten (promise 1 in `docs/promises.md`):
 - **No key is used twice.** Admission looks up a key in the same way. Between its read and its fenced write only the
   same leader could admit that key, and it takes one submission of a key at a time.
 
+An ended job keeps its plan until its satellites know of the end, which can take days. It is archived in its turn all
+the same. A copy of its record stays with the plan, so that a new leader takes over without the archive.
+
 A tombstone moves in the same way. It was written after its job's end, so it is never archived before its job.
 
 Only one segment is in the records at a time. If too few sites can store it, only archiving stalls.
@@ -36,6 +39,7 @@ from overfly.ground.records.carrying_over import bare_history
 from overfly.ground.records.reaper import Reaper
 from overfly.ground.records.removals import DELETIONS, Removals
 from overfly.ground.records.schema import (
+    DRAINING,
     EXPIRY,
     HEAD,
     HISTORY,
@@ -148,28 +152,33 @@ class Archiver:
         keys = [record.key for record in records]
         found = await self._host.records.get_many([kind + key for key in keys for kind in (HISTORY, LIVE)])
         jobs: list[ArchivedJob] = []
+        expect, put = {HEAD: revision_of(head)}, dict[str, bytes]()
         size, last_cursor = 0, self._archive.last_cursor(head_of(head).count)
         for entry, record, stored, live in zip(entries, records, found[::2], found[1::2], strict=True):
             history = pack(bare_history(record)) if record.removed else stored.value if stored else None
-            if history is None or live is not None or size > SEGMENT_BYTES:
+            if history is None or size > SEGMENT_BYTES:
                 break
             cursor = max(head_of(head).cursor(entry.revision), last_cursor)
             jobs.append(ArchivedJob(cursor, record, history))
             size += len(entry.value) + len(history)
+            if live is not None and not record.removed:
+                expect[live.key], put[DRAINING + record.key] = live.revision, entry.value
         if not jobs:
-            raise Unavailable("the oldest job still has a plan, or another site has sealed it")
+            raise Unavailable("another site has sealed the oldest job")
         number = head_of(head).count + 1
         segment = Segment(number, tuple(jobs))
-        put = {
+        put |= {
             HEAD: encode(replace(head_of(head), count=segment.number)),
             SEGMENT + str(segment.number): segment.encoded(),
             digest_key(segment.number): segment.digest(),
         }
         delete = [kind + key for key in segment.keys for kind in (JOB, HISTORY)]
         delete += [TOMBSTONE + key for key in segment.deleted]
-        revision = await self._host.records.commit({HEAD: revision_of(head)}, put, delete)
+        revision = await self._host.records.commit(expect, put, delete)
         if revision is None:
-            raise Unavailable("another site has sealed this segment")
+            raise Unavailable(
+                "another site has sealed this segment, or one of its jobs has given up its plan"
+            )
         self._host.log("archived", segment=segment.number, jobs=len(jobs))
         return Entry(HEAD, put[HEAD], revision), len(jobs)
 

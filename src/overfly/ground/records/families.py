@@ -48,7 +48,15 @@ class Family(NamedTuple):
 
 
 _JOBS = schema.JOB, schema.HISTORY, schema.TOMBSTONE, schema.HEAD, schema.SEGMENT, schema.DIGEST
-_PLANS = schema.LIVE, schema.UNLOGGED, schema.VACATING, schema.LOAN, schema.FLIGHT, schema.CANCELLED
+_PLANS = (
+    schema.LIVE,
+    schema.DRAINING,
+    schema.UNLOGGED,
+    schema.VACATING,
+    schema.LOAN,
+    schema.FLIGHT,
+    schema.CANCELLED,
+)
 _UPKEEP = (
     schema.LEARNED,
     schema.HEARINGS,

@@ -23,6 +23,7 @@ from overfly.ground.records.carrying_over import carried_over, entries_of, found
 from overfly.ground.records.families import after_loss
 from overfly.ground.records.reaper import horizon_in
 from overfly.ground.records.schema import (
+    DRAINING,
     HEAD,
     HISTORY,
     JOB,
@@ -89,7 +90,7 @@ def records_after_loss(
     archived, count = {key for keys in held.values() for key in keys}, max([before.count, *held])
     era = next_era([before.era, *(site.era for site in sites.values())], unix_s)
 
-    gone = {kind + key for key in archived for kind in (JOB, LIVE, HISTORY, UNLOGGED)}
+    gone = {kind + key for key in archived for kind in (JOB, LIVE, DRAINING, HISTORY, UNLOGGED)}
     records = {name: value for name, value in after_loss(old).records.items() if name not in gone}
     records[HEAD] = codec.encode(replace(before, count=count, era=era, horizon=chosen.horizon))
     records |= {digest_key(n): chosen.digests[n] if n in held else GIVEN_UP for n in range(1, count + 1)}

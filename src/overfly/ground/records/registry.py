@@ -18,7 +18,17 @@ from msgspec.structs import replace
 
 from overfly.ground.records import schema
 from overfly.ground.records.archive import Archive
-from overfly.ground.records.schema import HEAD, HISTORY, JOB, LIVE, TOMBSTONE, UNLOGGED, Head, LiveJob
+from overfly.ground.records.schema import (
+    DRAINING,
+    HEAD,
+    HISTORY,
+    JOB,
+    LIVE,
+    TOMBSTONE,
+    UNLOGGED,
+    Head,
+    LiveJob,
+)
 from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.history import JobHistory
@@ -74,6 +84,13 @@ class Registry:
             found += (self._record_in(key, entry, head) for key, entry in zip(some, latest, strict=True))
         return found
 
+    async def records_of_plans(self, keys: Sequence[str]) -> list[JobRecord]:
+        """Return the records of jobs that have plans. A job that has been archived left a copy beside its plan."""
+        copies = {it.key.removeprefix(DRAINING): it for it in await self._host.records.changed(DRAINING, 0)}
+        records = await self.records([key for key in keys if key not in copies])
+        records += (schema.decode_record(copies[key].value) for key in keys if key in copies)
+        return [record for record in records if record]
+
     async def shown(self, key: str) -> JobRecord | None:
         """Return the job's record for showing to a client, or None if it was never admitted.
 
@@ -110,7 +127,6 @@ class Registry:
         head = schema.head_of(head_entry)
         if history is not None:
             ended = schema.unpack(history.value)
-            await self.check_logged([ended.record])
         elif job is not None and live is not None:
             return schema.decode_record(job.value), schema.decode_live(live.value)
         else:
@@ -118,6 +134,7 @@ class Registry:
             if self.archive.record(key) is None:
                 return None
             ended = schema.unpack(await self.archive.history(key))
+        await self.check_logged([ended.record])
         ended = replace(ended, record=self._record_in(key, tombstone or job, head) or ended.record)
         has_expired = (
             head.horizon.covers_job(ended.record) or ended.is_thinned

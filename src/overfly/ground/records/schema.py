@@ -3,6 +3,7 @@
     leader       the site that leads. The revision at which it was written is the *term*.
     job/KEY      what clients are told of a job, until it is archived.
     live/KEY     the job and its plan, until its end has been logged. A new leader rebuilds everything from these.
+    draining/KEY the record of a job that was archived while it still had its plan: see `archiver.py`.
     history/KEY    what happened to it, from its end until it is archived.
     unlogged/KEY its earliest possible deadline, from its delivery until that has been logged: see `registry.py`.
     vacating/KEY storage that satellites have not reported free, once its plan has gone: see `sequencer/vacating.py`.
@@ -51,6 +52,7 @@ from overfly.model.refusals import PlanTooLarge, Refusal
 LEADER = "leader"
 JOB = "job/"
 LIVE = "live/"
+DRAINING = "draining/"
 HISTORY = "history/"
 UNLOGGED = "unlogged/"
 VACATING = "vacating/"

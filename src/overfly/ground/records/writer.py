@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 from overfly.ground.records.schema import (
     BATCH,
+    DRAINING,
     HISTORY,
     JOB,
     LEADER,
@@ -118,7 +119,7 @@ class FencedWriter:
         """Replace an ended job's plan in the records by the storage that it has yet to vacate, which may be none."""
         key = remaining.owner
         put = {VACATING + key: remaining.packed} if remaining.packed else {}
-        await self._write(_Write(put | self.legacy(), delete=(LIVE + key, UNLOGGED + key)))
+        await self._write(_Write(put | self.legacy(), delete=(LIVE + key, DRAINING + key, UNLOGGED + key)))
 
     async def save_legacy(self) -> None:
         if put := self.legacy():

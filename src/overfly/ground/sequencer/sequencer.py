@@ -225,7 +225,7 @@ class Sequencer:
     async def _read_records(self, keys: list[str]) -> list[JobRecord]:
         """Return the records of these live jobs. One that cannot be read is left as it is, since it may have ended."""
         try:
-            records = [record for record in await self._registry.records(keys) if record]
+            records = await self._registry.records_of_plans(keys)
             assert len(records) == len(keys), "a job's two records are written together"
         except Unavailable:
             raise

@@ -48,10 +48,10 @@ def run(args: argparse.Namespace) -> bool:
 
     searches = {
         "everything": Search,
-        "an owner": lambda: Search(owner()),
+        "an owner": lambda: Search(frozenset([owner()])),
         "a place": lambda: Search(area=place(1)),
         "a place, nearly clear": lambda: Search(
-            owner(), area=place(20), comparisons=[("eo:cloud_cover", "lt", 1)]
+            frozenset([owner()]), area=place(20), comparisons=[("eo:cloud_cover", "lt", 1)]
         ),
         "a week": lambda: Search(since=(since := draw.uniform(0, YEAR_S)), until=since + 7 * 86_400),
         "a line round the world": lambda: Search(

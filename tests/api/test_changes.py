@@ -120,3 +120,17 @@ def test_a_watcher_is_not_woken_by_other_peoples_changes(monkeypatch: pytest.Mon
         assert await hers == [21] and asked == ["ada"]
 
     asyncio.run(scenario())
+
+
+def test_a_member_of_a_team_hears_of_its_jobs_and_of_their_own_earlier_ones() -> None:
+    async def scenario() -> None:
+        service, ada = Service(), Principal("ada", "analyst", team="t")
+        stream = _Feed(service, Cursors(bytes(32))).watch(_Batch(0, 0, False, []), ada, None)
+        hers = asyncio.create_task(cursors_in(stream, 3))
+        while not service.reads:
+            await asyncio.sleep(0)
+        for owner in "team:t", "eve", "ada", "team:t", "team:t":
+            service.write(owner)
+        assert (await hers)[:3] == [1, 3, 4]
+
+    asyncio.run(scenario())

@@ -286,3 +286,15 @@ async def test_whoever_joins_a_team_can_cancel_their_own_standing_order_and_no_m
     world.holders = [Principal("ada", "analyst", team="t")]
     await ask(world, "DELETE", WATCH)
     assert world.books.all(StandingOrder)[0].status == "cancelled"
+
+
+@played
+async def test_whoever_joins_a_team_can_remove_their_own_webhook_and_no_mate_can() -> None:
+    world = World()
+    await add_webhooks(world, "ada/own")
+    world.holders = [Principal("eve", "analyst", team="t")]
+    with pytest.raises(httpx.HTTPStatusError, match="404"):
+        await ask(world, "DELETE", "/v1/webhooks/own")
+    world.holders = [Principal("ada", "analyst", team="t")]
+    await ask(world, "DELETE", "/v1/webhooks/own")
+    assert not world.books.all(Webhook)

@@ -35,7 +35,7 @@ def meets(listing: Listing, search: Search) -> bool:
         datetime.fromisoformat(said[name]).timestamp() for name in ("start_datetime", "end_datetime")
     )
     return (
-        search.owner in (None, listing.owner)
+        (search.owners is None or listing.owner in search.owners)
         and item["collection"] in (search.collections or [item["collection"]])
         and item["id"] in (search.ids or [item["id"]])
         and start <= search.until
@@ -57,7 +57,7 @@ def test_the_pages_of_a_search_are_what_a_look_at_every_product_finds(tmp_path: 
             [(draw.uniform(0, 11), draw.uniform(0, 11)) for _ in range(draw.randint(1, 3))]
         )
         conditions = {
-            "owner": "ada",
+            "owners": frozenset(["ada", "team:ports"]),
             "collections": ["mosaic", "ships"],
             "ids": [*keys, "none"],
             "area": draw.choice([points, points.envelope, points.convex_hull]),
@@ -116,7 +116,11 @@ def test_products_that_expire_leave_their_room_to_new_ones(tmp_path: Path) -> No
 def test_no_flipped_bit_gives_a_wrong_answer_or_a_lasting_error(tmp_path: Path) -> None:
     def answers(index: Index) -> object:
         index.expire(1)
-        searches = Search(owner="ada"), Search(area=shapely.box(0, 0, 6, 6)), Search(ids=list(listings))
+        searches = (
+            Search(owners=frozenset(["ada"])),
+            Search(area=shapely.box(0, 0, 6, 6)),
+            Search(ids=list(listings)),
+        )
         return index.cursor, index.sketches(), [index.search(search, 9) for search in searches]
 
     draw, folder = random.Random(1), tmp_path / "index"

@@ -2,18 +2,20 @@
 
 from pathlib import Path
 from typing import Any
+from unittest.mock import AsyncMock
 
 import pytest
 
 from overfly.ground.products import scrubber, sweep
 from overfly.ground.products.shelf import Shelf
 from overfly.ground.records import archiver, catalogue
-from overfly.ground.records.schema import JOB, SEGMENT
+from overfly.ground.records.schema import JOB, LIVE, SEGMENT
 from overfly.model.errors import Unavailable
 from overfly.model.listing import Query
 from overfly.model.ports import PRODUCTS
 from overfly.model.principal import FIRST_OPERATOR, Principal
 from overfly.workloads.faults import Fault
+from overfly.workloads.workload import Submission
 from tests.simulation.stage import STEP_S, Stage, chain
 
 ADA = Principal("ada", "analyst")
@@ -231,3 +233,54 @@ def test_a_history_tells_what_ran_where_and_why_the_plan_changed(tmp_path: Path)
     )
     down = [s for s in history.transfers if stage.world.fleet.is_station(s.route[-1].to)]
     assert sum(s.size_mb for s in down) == pytest.approx(history.record.delivery.size_mb)
+
+
+class WithACancelledJob(Stage):
+    def __init__(self, folder: Path) -> None:
+        lines = [Submission(200, chain(not_before_s=30_000), 400), Submission(600, chain("b"))]
+        super(Stage, self).__init__(folder, "five-sites", lines)
+
+
+def test_a_cancelled_job_whose_satellites_have_no_route_holds_up_no_archiving(tmp_path: Path) -> None:
+    stage = WithACancelledJob(tmp_path)
+    stage.until("booked")
+    records, fleet = stage.world.cluster, stage.world.fleet
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("overfly.ground.uplink.CommandRouter.route", lambda *_: None)
+        stage.until("cancelled")
+    stage.until("delivered")
+    stage.run(2 * 3600)
+    assert sum(event["jobs"] for event in stage.all("archived")) == 2 and records.scan(LIVE, "", 1)
+
+    with pytest.MonkeyPatch.context() as patch:  # A new leader takes that plan over without the archive.
+        patch.setattr("overfly.ground.records.archive.Archive.follow", AsyncMock(side_effect=Unavailable))
+        stage.strike("reboot", stage.leader(), for_s=100)
+        stage.run(600)
+    assert len(stage.all("cancelled")) == 2
+    stage.run(2 * 3600)
+    assert records.scan(LIVE, "", 1) == records.scan("draining/", "", 1) == []
+    assert stage.ask(fleet.sites[0], "status", "a").record.status == "cancelled"
+    stage.keeps_every_promise()
+
+
+def test_whoever_joins_a_team_keeps_their_earlier_jobs_and_no_mate_gains_them(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until("booked")
+    site, (member, mate) = stage.leader(), (Principal(name, "analyst", team="t") for name in ("ada", "eve"))
+    for key, who in ("hers", ADA), ("ours", member):
+        assert at_desk(stage, site, "submit", chain(key), who).code == 201
+        stage.run(10)
+
+    def listed(who: Principal, **query: Any) -> list[str]:
+        return [job.key for job in at_desk(stage, site, "list_jobs", Query(**query), who).jobs]
+
+    assert listed(member) == ["ours", "hers"]
+    until_archived(stage, 3)
+    assert (listed(member), listed(member, owner="ada"), listed(mate)) == (
+        ["ours", "hers"],
+        ["hers"],
+        ["ours"],
+    )
+    assert at_desk(stage, site, "list_jobs", Query(owner="ada"), mate).code == 403
+    for call in "status", "product", "delete_product":
+        assert [at_desk(stage, site, call, "hers", who).code for who in (mate, member)] == [403, 200]

@@ -73,8 +73,8 @@ class _Feed:
     def __init__(self, service: JobService, cursors: Cursors) -> None:
         self._service, self._cursors = service, cursors
         self._catching_up = asyncio.Semaphore(_MAX_CATCHING_UP)
-        self._waiting: dict[str | None, _Audience] = {}
-        """By the owner whose jobs they may see, or None for those who see all."""
+        self._waiting: dict[frozenset[str] | None, _Audience] = {}
+        """By the owners whose jobs they may see, or None for those who see all."""
         self._polling: asyncio.Task[None] | None = None
 
     async def watch(self, first: _Batch, who: Principal, key: str | None) -> AsyncIterator[bytes]:
@@ -110,11 +110,11 @@ class _Feed:
 
     async def _news_for(self, who: Principal) -> _Batch | None:
         """Wait for a change that `who` may see, or until it is time to show that the stream is alive."""
-        if (owner := None if who.sees_all else who.owner) not in self._waiting:
-            self._waiting[owner] = _Audience(asyncio.Future(), time.monotonic() + KEEP_ALIVE_WALL_S)
+        if (owners := None if who.sees_all else who.owners) not in self._waiting:
+            self._waiting[owners] = _Audience(asyncio.Future(), time.monotonic() + KEEP_ALIVE_WALL_S)
         if self._polling is None or self._polling.done():
             self._polling = start_duty(self._poll())
-        return await asyncio.shield(self._waiting[owner].news)
+        return await asyncio.shield(self._waiting[owners].news)
 
     async def _poll(self) -> None:
         cursor = None
@@ -129,15 +129,15 @@ class _Feed:
         for event in batch.events if batch else ():
             events[None].append(event)
             events[event[0].job.owner].append(event)
-        for owner, audience in list(self._waiting.items()):
+        for owners, audience in list(self._waiting.items()):
             if batch is None:
-                self._waiting.pop(owner).news.set_result(None)
+                self._waiting.pop(owners).news.set_result(None)
                 continue
             audience.after = batch.after if audience.after is None else audience.after
-            if owner in events or batch.more or now_s > audience.until_s:
-                self._waiting.pop(owner).news.set_result(
-                    batch._replace(after=audience.after, events=events[owner])
-                )
+            theirs = [event for owner in owners or (None,) for event in events.get(owner, ())]
+            theirs.sort(key=lambda event: event[0].cursor)
+            if theirs or batch.more or now_s > audience.until_s:
+                self._waiting.pop(owners).news.set_result(batch._replace(after=audience.after, events=theirs))
 
 
 def change_routes(service: JobService, cursors: Cursors) -> APIRouter:

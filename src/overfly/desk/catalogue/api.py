@@ -151,7 +151,7 @@ class _Catalogue(AsyncBaseCoreClient):
             raise HTTPException(403, "an observer's token gets no products")
         with as_http_errors():
             items = await self._keeper.search(
-                _search_for(asked, None if who.sees_all else who.owner), limit + 1
+                _search_for(asked, None if who.sees_all else who.owners), limit + 1
             )
         links = [_link("root", root), _link("self", str(request.url), _GEOJSON)]
         if len(items) > limit:
@@ -170,7 +170,7 @@ class _Catalogue(AsyncBaseCoreClient):
         }
 
 
-def _search_for(asked: _Asked, owner: str | None) -> Search:
+def _search_for(asked: _Asked, owners: frozenset[str] | None) -> Search:
     comparisons = [(name, *pair) for name, pairs in (asked.query or {}).items() for pair in pairs.items()]
     if any(name not in QUERYABLE or comparison not in COMPARISONS for name, comparison, _ in comparisons):
         raise HTTPException(400, f"query: may compare {' and '.join(QUERYABLE)}, by {', '.join(COMPARISONS)}")
@@ -181,7 +181,7 @@ def _search_for(asked: _Asked, owner: str | None) -> Search:
         raise HTTPException(400, "token: must be as the page before gave it") from None
     since = asked.start_date.timestamp() if asked.start_date else -math.inf
     until = asked.end_date.timestamp() if asked.end_date else math.inf
-    return Search(owner, asked.collections, asked.ids, _area_of(asked), since, until, comparisons, after)
+    return Search(owners, asked.collections, asked.ids, _area_of(asked), since, until, comparisons, after)
 
 
 def _area_of(asked: _Asked) -> BaseGeometry | None:

@@ -80,7 +80,7 @@ class Listing(NamedTuple):
 class Search(NamedTuple):
     """A product is found if it meets every condition that is given. Times are Unix times."""
 
-    owner: str | None = None
+    owners: frozenset[str] | None = None
     collections: Sequence[str] | None = None
     ids: Sequence[str] | None = None
     area: BaseGeometry | None = None
@@ -220,7 +220,9 @@ class Index:
             for row, key, owner, footprint, *_ in sorted(
                 map(_verified, listed), key=lambda it: (-starts[it[0]], it[1])
             ):
-                if (-starts[row], key) <= search.after or search.owner not in (None, owner):
+                if (-starts[row], key) <= search.after or (
+                    search.owners is not None and owner not in search.owners
+                ):
                     continue
                 if search.area is None or search.area.intersects(shapely.from_wkb(footprint)):
                     (packed,) = self._db.execute("select item from items where id = ?", (row,)).fetchone()
@@ -229,8 +231,8 @@ class Index:
     def _candidates(self, search: Search) -> NDArray[np.intp]:
         facts = dict(zip(_FACTS, self._facts[:, : self._count], strict=True))
         fits = (facts["start"] <= min(search.until, -search.after[0])) & (facts["end"] >= search.since)
-        if search.owner is not None:
-            fits &= facts["owner"] == _number(search.owner)
+        if search.owners is not None:
+            fits &= np.isin(facts["owner"], list(map(_number, search.owners)))
         if search.collections:
             fits &= np.isin(facts["collection"], list(map(_number, search.collections)))
         if search.ids:

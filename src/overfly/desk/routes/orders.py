@@ -102,7 +102,7 @@ def order_routes(desk: Desk) -> APIRouter:
         shown = (
             it
             for it in books.all(Order)
-            if requests.may_manage(holder_of(request), it) and standing in (None, it.standing)
+            if holder_of(request).may_see(it) and standing in (None, it.standing)
         )
         by_place = {f"{order.created:%Y%m%d%H%M%S}.{order.key}": order for order in shown}
         places = sorted((place for place in by_place if after is None or place < after), reverse=True)

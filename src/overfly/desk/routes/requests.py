@@ -56,16 +56,11 @@ async def require_waiting(request: Request) -> None:
         raise Unavailable("this request may have been given up; ask again")
 
 
-def may_manage(who: Principal, order: Order | StandingOrder) -> bool:
-    """Whoever has joined a team keeps the orders that are under their own name."""
-    return who.may_see(order) or order.owner == who.name
-
-
 async def find(desk: Desk, kind: type[AnyOrder], segment: str, request: Request) -> AnyOrder:
     await desk.books.refresh()
     if (found := desk.books.get(kind, key := key_in(segment))) is None:
         raise NotFound(f"there is no {'order' if kind is Order else 'standing order'} with the key {key!r}")
-    if not may_manage(holder_of(request), found):
+    if not holder_of(request).may_see(found):
         raise HTTPException(403, f"the key {key!r} belongs to somebody else's order")
     return found
 

@@ -77,7 +77,7 @@ def standing_routes(desk: Desk) -> APIRouter:
         """List standing orders, newest first. An analyst gets only their own."""
         refuse_other_parameters(request, ())
         await books.refresh()
-        shown = (it for it in books.all(StandingOrder) if requests.may_manage(holder_of(request), it))
+        shown = (it for it in books.all(StandingOrder) if holder_of(request).may_see(it))
         return as_json(200, sorted(shown, key=lambda standing: standing.created, reverse=True))
 
     @routes.get("/{key}")

@@ -76,17 +76,20 @@ def webhook_routes(desk: Desk) -> APIRouter:
     async def list_all(request: Request) -> Response:
         """List your webhooks, each with what keeps its latest message from being delivered, if anything does."""
         await books.refresh()
-        own = (hook for hook in books.all(Webhook) if hook.owner == holder_of(request).owner)
+        own = (hook for hook in books.all(Webhook) if hook.owner in holder_of(request).owners)
         return as_json(200, [replace(hook, secret="") for hook in own])
 
     @routes.delete("/v1/webhooks/{name}")
     async def remove(request: Request, name: str) -> dict[str, str]:
         """Remove one of your webhooks, and the messages that it has not taken yet."""
         await books.refresh()
-        while hook := books.get(Webhook, f"{holder_of(request).owner}/{name}"):
-            news = [entry.key for entry in await awaited(books.records.changed(news_prefix(hook), 0))]
+        keys = [f"{owner}/{name}" for owner in sorted(holder_of(request).owners)]
+        while hooks := [hook for key in keys if (hook := books.get(Webhook, key))]:
+            rest = [cursor_key(hook) for hook in hooks]
+            for hook in hooks:
+                rest += [entry.key for entry in await awaited(books.records.changed(news_prefix(hook), 0))]
             await requests.require_waiting(request)
-            if await books.swap((hook, None), delete=[cursor_key(hook), *news], payer=holder_of(request)):
+            if await books.swap(*((hook, None) for hook in hooks), delete=rest, payer=holder_of(request)):
                 return {"name": name}
         raise NotFound(f"you have no webhook called {name!r}")
 

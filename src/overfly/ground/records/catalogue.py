@@ -10,7 +10,7 @@
 
 import heapq
 from bisect import bisect_left, bisect_right, insort
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from itertools import islice, takewhile
 
 from overfly.ground.records.archive import Archive
@@ -42,11 +42,12 @@ class Catalogue:
         self._reading = False
         self._next: Future[None] | None = None
 
-    async def page(self, query: Query) -> Page:
+    async def page(self, query: Query, owners: Collection[str | None]) -> Page:
+        """List the jobs of `owners`, in which None stands for everybody."""
         await self._refreshed()
         jobs: list[JobRecord] = []
         after, oldest = max(query.after, place_at(query.until_s)), place_at(query.since_s) + "/"
-        for scanned, (place, record) in enumerate(self._newest_first(query, after)):
+        for scanned, (place, record) in enumerate(self._newest_first(query, owners, after)):
             if place > oldest:
                 break
             if place != after:  # A job that has just been archived is in both the mirror and the archive.
@@ -89,14 +90,17 @@ class Catalogue:
         )
         return record if is_deleted else shown
 
-    def _newest_first(self, query: Query, after: str) -> Iterator[tuple[str, JobRecord]]:
+    def _newest_first(
+        self, query: Query, owners: Collection[str | None], after: str
+    ) -> Iterator[tuple[str, JobRecord]]:
         first = bisect_right(self._places, after, key=lambda pair: pair[0])
         recent = ((place, self._latest[key].job) for place, key in islice(self._places, first, None))
-        if query.owner is not None:  # Otherwise a page's `next` could name somebody else's job.
-            recent = (pair for pair in recent if pair[1].owner == query.owner)
+        if None not in owners:  # Otherwise a page's `next` could name somebody else's job.
+            recent = (pair for pair in recent if pair[1].owner in owners)
         if query.statuses and query.statuses.issubset(UNDER_WAY):
             return recent
-        return heapq.merge(self._archive.newest_first(query.owner, after), recent, key=lambda pair: pair[0])
+        archived = (self._archive.newest_first(owner, after) for owner in owners)
+        return heapq.merge(*archived, recent, key=lambda pair: pair[0])
 
     def _refreshed(self) -> Future[None]:
         """Return a future that resolves once this site's mirror of the records is up to date.

@@ -146,7 +146,7 @@ class JobService:
         """Delete a product for good. Only its owner may, and a product that is gone already is answered with 200."""
         if (record := (answer := await self.product(key, who)).record) is None:
             return answer
-        if record.owner != who.owner:
+        if record.owner not in who.owners:
             return Answer(403, reason="only its owner may delete a product; an operator has `overfly expiry`")
         if answer.code == 409:
             return answer
@@ -187,9 +187,10 @@ class JobService:
 
     @answered
     async def list_jobs(self, query: Query, who: Principal) -> Page | Answer:
-        if not who.sees_all and query.owner not in (None, who.owner):
+        if not who.sees_all and query.owner not in (None, *who.owners):
             return Answer(403, reason="only an operator or an observer may list somebody else's jobs")
-        page = await self._catalogue.page(query if who.sees_all else replace(query, owner=who.owner))
+        owners = [query.owner] if who.sees_all or query.owner is not None else who.owners
+        page = await self._catalogue.page(query, owners)
         await self._registry.check_logged(page.jobs)
         return page
 

@@ -107,10 +107,15 @@ class Transit:
 
     held: Held
     source_route: SourceRoute
+    is_signal_due: bool = False
+    """Whether the piece has left in good time. If its contact then ends without a signal, it was lost and not late."""
 
     @property
     def hop(self) -> Hop:
         return self.source_route.route[0]
+
+    def expect_signal(self) -> None:
+        self.is_signal_due = True
 
 
 class Custody:
@@ -426,13 +431,20 @@ class Custody:
         read = partial(self._store.read_unchecked, held) if self._is_large(held) else None
         if (data := b"" if read else self._store.read(held)) is not None:
             self.sequence += 1
-            self._unconfirmed[self.sequence] = transit
+            self._unconfirmed[self.sequence], transit.is_signal_due = transit, False
             is_stored = partial(self._store.holds, held)
             if transit.source_route.takes_time:  # It takes nobody's time once another peer has the piece.
                 is_stored = partial(self._is_current, transit)
             is_refused = partial(self._refusing.__contains__, transit.hop.to)
             data_bundle = DataBundle(
-                held.piece, transit.source_route, data, self.sequence, read, is_stored, is_refused
+                held.piece,
+                transit.source_route,
+                data,
+                self.sequence,
+                read,
+                is_stored,
+                is_refused,
+                transit.expect_signal,
             )
             self._links.transmit(transit.hop.to, data_bundle)
         elif self._store.holds(held):
@@ -509,6 +521,7 @@ class Custody:
                 self._rest(held)
             leaves_s, arrival_s = (route[0].end_s, route[-1].end_s) if route else (0.0, None)
             journey = held.piece.output, held.piece.number, old.destination, old.issued_s
-            about, is_late = (*avoid, self._host.name), not (refused or self._links.has_failed(old.route[0]))
+            about = *avoid, self._host.name
+            is_late = not (refused or transit.is_signal_due or self._links.has_failed(old.route[0]))
             self._owner.detoured(Detour(*journey, now_s, arrival_s, about, leaves_s, is_late))
         self.forward(rerouted)

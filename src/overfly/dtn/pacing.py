@@ -172,6 +172,8 @@ class Pacer:
             if not (data_bundle := self._on_air[-1]).is_deleted:
                 self._note_end(data_bundle, self._on_air[2], self._ends_s)
                 done.append(self._as_it_crosses(data_bundle))
+                if data_bundle.expect_signal and self._leaves_time_for_signal(now_s):
+                    data_bundle.expect_signal()
             self._start_next(self._ends_s)
         return done
 
@@ -185,6 +187,10 @@ class Pacer:
     def unsent(self) -> list[ControlBundle | DataBundle]:
         control_bundles = [bundle for _, bundle in self._control if isinstance(bundle, ControlBundle)]
         return [*control_bundles, *(data_bundle for *_, data_bundle in self._queued()), *self._too_long]
+
+    def _leaves_time_for_signal(self, sent_s: float) -> bool:
+        """Return whether a piece is sure to be answered unless it is lost. With jitter, the peer may be merely slow."""
+        return not self._has_jitter and sent_s <= self._closes_s - self._close_guard_s / 2
 
     def _is_held_up(self, data_bundle: DataBundle) -> bool:
         """Return whether a late piece would have a cause: one before this contact, its rate, or a pause."""

@@ -131,6 +131,8 @@ class DataBundle(Struct, frozen=True):
     """At the sender, a function that tells whether it still has the piece, or still wants a pressing spare of it."""
     is_refused: Callable[[], bool] | None = None
     """At the sender, a function that tells whether the peer has refused the last spare that could take a slot."""
+    expect_signal: Callable[[], None] | None = None
+    """At the sender, a function to call once the bundle has left in good time for its custody signal to return."""
 
     def takes_time_of(self, booked: "DataBundle") -> bool:
         """Return whether this is a spare that may take the slot of `booked`, and that is likely to be stored."""

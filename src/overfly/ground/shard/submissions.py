@@ -4,6 +4,7 @@
 - A retry that arrives meanwhile waits, and gets the same refusal if there is one. Planning it again would only lengthen
   the queue whose delay caused the retry.
 - An answer that was slow or unsure may be followed by another try, and the job's start is still that of the first.
+  That holds even if another job has been tried under the same key in between.
 - Tries that overlap may be from two clients. A refusal that one of them hears then leaves the start as it is, for as
   long as the other may take to try again.
 - A try that was held up on its way shows trouble on the ground, which `network/first_try.py` accounts for, unless an
@@ -27,6 +28,7 @@ from overfly.ground.stream.messages import Confirm, HeldUp, Wanted
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.job import Answer, Job
+from overfly.model.job_format import fingerprint
 from overfly.model.ports import Clock
 from overfly.model.principal import Principal
 from overfly.model.timeouts import LEADER_WALL_S
@@ -68,6 +70,10 @@ class Submission:
         return max(one.until_s for one in self.tries)
 
 
+def _identity(job: Job, who: Principal) -> tuple[str, str, str]:
+    return job.key, who.name, fingerprint(job)
+
+
 class Submissions:
     def __init__(
         self,
@@ -80,6 +86,8 @@ class Submissions:
         self._clock, self._state, self._link, self._decide = clock, state, link, decide
         self.open: dict[str, Submission] = {}
         """By key: the submissions that are being decided, or whose client may try again."""
+        self._displaced: dict[tuple[str, str, str], Submission] = {}
+        """Those whose client may try again, but under whose key another job or sender has been tried since."""
         self._seen: set[tuple[str, str, float]] = set()
         """The tries that came promptly and may come again, each as its key, its site and when that received it."""
         self._refused_s = self._clock.now()
@@ -113,12 +121,18 @@ class Submissions:
         first_s, this_try = received_s, (job.key, site, received_s)
         came_promptly = not was_held_up or this_try in self._seen
         shared_until_s, submitted_s = -math.inf, received_s - request.queued_s
+        if self._displaced and (own := self._displaced.get(_identity(job, who))):
+            first_s, submitted_s = min(first_s, own.first_s), min(submitted_s, own.submitted_s)
+            shared_until_s = own.shared_until_s
         while earlier := self.open.get(job.key):
             is_again = (earlier.job, earlier.who.name) == (job, who.name)
             first_s = min(first_s, earlier.first_s) if is_again else first_s
             submitted_s = min(submitted_s, earlier.submitted_s) if is_again else submitted_s
             if earlier.decided.done:
-                shared_until_s = earlier.shared_until_s if is_again else shared_until_s
+                if is_again:
+                    shared_until_s = earlier.shared_until_s
+                else:
+                    self._displaced[_identity(earlier.job, earlier.who)] = earlier
                 break
             if is_again:
                 self._note_retry(earlier, site, received_s)
@@ -129,6 +143,8 @@ class Submissions:
                 # This try may have come after another leader admitted the job.
                 await self._link.ask(Confirm())
                 return earlier.refusal
+        if self._displaced:
+            self._displaced.pop(_identity(job, who), None)
         submission = self.open[job.key] = Submission(
             job,
             who,
@@ -186,3 +202,7 @@ class Submissions:
     def _forget(self, submission: Submission) -> None:
         if self.open.get(submission.job.key) is submission:
             del self.open[submission.job.key]
+        elif self._displaced:
+            identity = _identity(submission.job, submission.who)
+            if self._displaced.get(identity) is submission:
+                del self._displaced[identity]

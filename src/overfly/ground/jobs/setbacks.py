@@ -79,6 +79,7 @@ class Setbacks:
         """Log that the plan has broken at the nodes in `about`, unless they are only suspects.
 
         If it points to no node, an output is missing where it was to be made, or ground control was late.
+        If this leader was away when the product was due, the sites whose faults have put off the repair are named too.
         """
         earlier = (node for revision in live.revisions for node in revision.about)
         state, about = self._state, estimate.suppliers(earlier).union(about)
@@ -87,8 +88,14 @@ class Setbacks:
             about = estimate.makers(estimate.missing_steps()) | on_the_ground
         if self.suspects.hold(about, estimate, live):
             self.doubt(about)
+        elif self._was_away(due_s := live.plan.delivery_s):
+            self.log(kind, about | state.troubled_since(frozenset(), due_s), live)
         else:
             self.log(kind, about, live)
+
+    def _was_away(self, since_s: float) -> bool:
+        """Return whether this leader has been elected, or has woken from a pause, since `since_s`."""
+        return max(self._woke_s, self._state.term.since_s) > since_s
 
     def doubt(self, nodes: Collection[str]) -> None:
         """Stop counting on the copies at `nodes`, which may or may not have set the job back."""
@@ -157,8 +164,7 @@ class Setbacks:
             return
         if self._down_since_s is None:
             # A leader that was paused or is new cannot tell when the product arrived, so it assumes the planned time.
-            was_away = max(self._woke_s, state.term.since_s) > planned_s
-            self._down_since_s = planned_s if was_away else now_s
+            self._down_since_s = planned_s if self._was_away(planned_s) else now_s
         # A product that has come down late has lost its slots on the lines, and must still cross them to two sites.
         late_s = self._down_since_s + 2 * state.fleet.line_s(live.plan.tasks[-1].size_mb)
         if now_s > (late_s if self._down_since_s > planned_s else planned_s) + max(

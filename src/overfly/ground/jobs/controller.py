@@ -533,13 +533,15 @@ class JobController:
     def _ended(self) -> None:
         """Announce the end that the records have. Close the job, unless satellites may still follow its plan.
 
-        They may after a repair, since the product may have come by another way than the one that is reserved.
+        They may after a repair, since the product may have come by another way than the one that is reserved. So they
+        may if spares have brought it down ahead of a booked pass, for which its station must then still point.
         """
         record, plan = self.record, self.live.plan
         if record.delivery and not self._is_logged:
             self._setbacks.notice_wait_for_log(record, self.live)
         told_s = self._announce.end(record, self.live)
-        if record.delivery and not plan.is_repaired:
+        has_pass_ahead = any(booked.start_s > self._fleet_state.now_s for booked in plan.booked_passes())
+        if record.delivery and not (plan.is_repaired or has_pass_ahead):
             return self._enter(State.CLOSED, act.Close())
         self._drained_s = drained_s(plan, told_s)
         self._enter(State.DRAINING, act.MarkLogged())

@@ -247,9 +247,8 @@ def test_a_cancelled_job_whose_satellites_have_no_route_holds_up_no_archiving(tm
     records, fleet = stage.world.cluster, stage.world.fleet
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr("overfly.ground.uplink.CommandRouter.route", lambda *_: None)
-        stage.until("cancelled")
-    stage.until("delivered")
-    stage.run(2 * 3600)
+        stage.until("delivered")
+        stage.run(2 * 3600)
     assert sum(event["jobs"] for event in stage.all("archived")) == 2 and records.scan(LIVE, "", 1)
 
     with pytest.MonkeyPatch.context() as patch:  # A new leader takes that plan over without the archive.
@@ -260,6 +259,17 @@ def test_a_cancelled_job_whose_satellites_have_no_route_holds_up_no_archiving(tm
     stage.run(2 * 3600)
     assert records.scan(LIVE, "", 1) == records.scan("draining/", "", 1) == []
     assert stage.ask(fleet.sites[0], "status", "a").record.status == "cancelled"
+    stage.keeps_every_promise()
+
+
+def test_a_cancelled_job_gives_up_its_plan_once_its_satellites_have_routes_again(tmp_path: Path) -> None:
+    stage = WithACancelledJob(tmp_path)
+    stage.until("booked")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("overfly.ground.uplink.CommandRouter.route", lambda *_: None)
+        stage.until("cancelled")
+    stage.run(3 * 3600)
+    assert stage.world.cluster.scan(LIVE, "", 1) == []
     stage.keeps_every_promise()
 
 

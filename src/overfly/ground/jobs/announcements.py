@@ -25,6 +25,9 @@ class Announcements:
         self, state: FleetState, telemetry: JobTelemetry, commands: Commands, actions: list[act.Action]
     ) -> None:
         self._state, self._telemetry, self._commands, self._actions = state, telemetry, commands, actions
+        self.untold: list[str] = []
+        """The satellites to which word of the job's end has found no route yet."""
+        self._told_s = 0.0
 
     def plan(self, record: JobRecord, live: LiveJob, *, is_inherited: bool = False) -> None:
         """Log a plan that is in the records, and send its commands. An inherited one has lost its reserved routes."""
@@ -70,12 +73,19 @@ class Announcements:
             act.SendToStation(station, Ended(record.key, delivery, record.status == "failed", record.era))
             for station in dict.fromkeys((*self._telemetry.holders.stations, *working))
         )
-        told_s = state.now_s
-        for node in sorted(holders & state.fleet.index.keys()):
-            if not state.fleet.is_station(node) and node not in state.detector.down:
-                way = self._commands.send(node, EndJobs((record.job_id,)))
-                told_s = max(told_s, way.route[-1].end_s if way else math.inf)
-        return told_s
+        self.untold = [
+            node for node in sorted(holders & state.fleet.index.keys()) if not state.fleet.is_station(node)
+        ]
+        return self.tell_satellites(record)
+
+    def tell_satellites(self, record: JobRecord) -> float:
+        """Send word of the job's end to those that are `untold`. Return when the last will know, which may be never."""
+        state = self._state
+        up = (node for node in self.untold if node not in state.detector.down)
+        ways = {node: self._commands.send(node, EndJobs((record.job_id,))) for node in up}
+        self.untold = [node for node, way in ways.items() if not way]
+        self._told_s = max(self._told_s, state.now_s, *(way.route[-1].end_s for way in ways.values() if way))
+        return math.inf if self.untold else self._told_s
 
 
 def drained_s(plan: Plan, told_s: float) -> float:

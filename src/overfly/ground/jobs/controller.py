@@ -86,7 +86,7 @@ TRANSITIONS: dict[State, dict[object, set[State]]] = {
     State.SAVING_PLAN: {events.Saved: _EVALUATED},
     State.SAVING_STATUS: {events.Saved: _EVALUATED},
     State.SAVING_END: {events.Saved: _ENDED, events.Unconfirmed: _EVALUATED},
-    State.DRAINING: {events.Saved: {State.DRAINING}, events.TimerFired: {State.CLOSED}},
+    State.DRAINING: {events.Saved: {State.DRAINING}, events.TimerFired: _ENDED},
     State.CLOSED: {},
     State.RESIGNED: {},
 }
@@ -228,6 +228,7 @@ class JobController:
         self._is_acting, self._errors, self._timer = False, self._errors + 1, self._timer + 1
         overdue_s = max(self.live.plan.delivery_s + policy.overdue_s, self._sure_s())
         if self.record.ended:
+            self._announce.untold.clear()
             self._drained_s = max(state.now_s, self.live.plan.delivery_s)
             self._enter(State.DRAINING, act.AnswerCancellations(), act.MarkLogged())
         elif self._errors >= policy.max_errors and state.now_s >= overdue_s:
@@ -264,7 +265,7 @@ class JobController:
             case events.Unconfirmed():
                 self._unconfirmed()
             case events.TimerFired() if self.state is State.DRAINING:
-                self._enter(State.CLOSED, act.Close())
+                self._drain()
             case _:
                 self._evaluate()
         assert self.state in next_states, f"{type(event).__name__} left {self.record.key} {self.state.name}"
@@ -458,7 +459,7 @@ class JobController:
         if state is State.SAVING_END:
             return self._ended()
         if state is State.DRAINING:
-            return self._actions.append(act.SetTimer(self._drained_s, self._timer))
+            return self._wait_to_drain()
         if state is State.SAVING_STATUS:
             return self._wait()
         if state is State.SAVING_STORAGE:
@@ -545,3 +546,16 @@ class JobController:
             return self._enter(State.CLOSED, act.Close())
         self._drained_s = drained_s(plan, told_s)
         self._enter(State.DRAINING, act.MarkLogged())
+
+    def _drain(self) -> None:
+        """Close the job, unless word of its end has had no route to a satellite. Then look for one again."""
+        if self._announce.untold:
+            self._drained_s = drained_s(self.live.plan, self._announce.tell_satellites(self.record))
+            if self._fleet_state.now_s < self._drained_s:
+                return self._wait_to_drain()
+        self._enter(State.CLOSED, act.Close())
+
+    def _wait_to_drain(self) -> None:
+        state = self._fleet_state
+        again_s = state.now_s + state.fleet.policy.repair.spare_retry_s if self._announce.untold else math.inf
+        self._actions.append(act.SetTimer(min(self._drained_s, again_s), self._timer))

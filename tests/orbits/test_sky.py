@@ -1,6 +1,7 @@
 """Access windows and passes against Skyfield, which shares nothing with Overfly but the SGP4 library."""
 
 from collections.abc import Callable
+from datetime import timedelta
 
 import numpy as np
 import pytest
@@ -9,6 +10,7 @@ from skyfield.api import load, wgs84
 from skyfield.nutationlib import iau2000b_radians
 
 from overfly.contacts.plan import ContactPlan
+from overfly.model.almanac import Almanac, FleetVersion
 from overfly.model.job import CAPTURE, Step
 from overfly.orbits.earth import ground_point
 from overfly.orbits.ephemeris import Propagator
@@ -16,6 +18,7 @@ from overfly.orbits.sky import Sky
 from overfly.orbits.windows import Sight, screen, windows
 from tests.fleets import kestrel, small
 from tests.orbits.reference import earth_satellite
+from tests.swarm.fleets import fleet_of
 
 TIMESCALE = load.timescale(builtin=True)
 SPAN_S = (1234.5, 15_000.0)
@@ -135,3 +138,16 @@ def test_only_the_hours_that_are_over_are_forgotten_and_they_come_back_the_same(
     sky.forget(3700)
     assert sky.ephemeris(3700, 3800) is present
     assert sky.ephemeris(0, 100) is not past and np.array_equal(sky.ephemeris(0, 100).km, past.km)
+
+
+@pytest.mark.parametrize("number", [0, 1], ids=["no camera", "a narrow camera"])
+def test_a_satellite_that_moves_alone_keeps_the_reach_of_its_own_camera(number: int) -> None:
+    fleet = fleet_of("mixed-sparse")
+    satellites = list(fleet.satellites)
+    satellites[number] = moved = replace(satellites[number], epoch=fleet.epoch - timedelta(seconds=200))
+    after_the_move = Sky(fleet, Almanac([FleetVersion.of(2, 0, 1000, [moved])]))
+    always_there = Sky(replace(fleet, satellites=tuple(satellites)))
+    found, expected = (access_windows(sky, 55, 20, 2000, 86_400) for sky in (after_the_move, always_there))
+    starts_s = expected.start_s[expected.satellite == number]
+    assert bool(len(starts_s)) == bool(fleet.capabilities[moved.name].camera)
+    assert found.start_s[found.satellite == number] == pytest.approx(starts_s, abs=0.5)

@@ -54,7 +54,8 @@ class Sky:
         self._sight = Sight(_NEAR_SIDE_DEG, float(self._steepest_deg.max()))
         if layer:
             self._steepest_deg = self._steepest_deg[layer.satellites]
-        self._is_uniform = bool((self._steepest_deg == self._steepest_deg.max()).all())
+        self._is_uniform = bool((self._steepest_deg == self._sight.max_off_nadir_deg).all())
+        """Whether all of these satellites have the fleet's widest camera."""
         self._orbits: LruCache[Elements, Orbit] = LruCache(512)
         self._hours: LruCache[tuple[int, int], Ephemeris] = LruCache(36)
         self._spans: LruCache[tuple[int, int, int], Ephemeris] = LruCache(8)

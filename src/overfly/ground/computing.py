@@ -224,7 +224,8 @@ class ComputingStation(StationCore, Worker):
         since_s = self.host.now() - OFFER_S
         tried = {route.destination for route in held.source_routes if route.issued_s < since_s}
         stations = sorted(self.fleet.stations, key=lambda station: station.control)
-        return [station.name for station in stations if station.name not in (self.host.name, *tried)]
+        left_out = {self.host.name, *tried, *self.fleet.off_duty(self.host.now())}
+        return [station.name for station in stations if station.name not in left_out]
 
     def send_spares_unasked(self) -> None:
         """Send a spare of each piece whose other holder may be lost.

@@ -38,9 +38,14 @@ _LOANS_PER_WRITE = 100
 _NO_LOAN = Loan(0, 0)
 
 
+def may_report(satellite: str, state: FleetState) -> bool:
+    """Return whether word of a satellite's store is worth waiting for. One that has retired is never found down."""
+    return satellite not in state.detector.down and not state.fleet.has_retired(satellite, state.now_s)
+
+
 def for_lone_pieces(refusal: Refusal, state: FleetState) -> Refusal:
     """Return a planner's refusal of a new job, with word of any working satellites that were kept from it."""
-    if not (count := len(state.stores.crowded_out().difference(state.detector.down))):
+    if not (count := sum(may_report(node, state) for node in state.stores.crowded_out())):
         return refusal
     retry_after_s = refusal.retry_after_s or state.fleet.policy.repair.spare_retry_s
     return replace(refusal.given(KeptForLonePieces(count)), retry_after_s=retry_after_s)
@@ -79,7 +84,7 @@ class Loans:
             await self._writer.write_in_order(put, ended)
         for node in concerned:
             is_due = self._answers_due_s.get(node, 0) <= state.now_s
-            if is_due and state.term.is_open and node not in state.detector.down:
+            if is_due and state.term.is_open and may_report(node, state):
                 way = self._uplinks.send(node, self._offer(node))
                 self._answers_due_s[node] = self._uplinks.router.awaited(node, way).answer_due_s
 
@@ -88,6 +93,8 @@ class Loans:
 
     def _revised(self, node: str) -> Loan:
         state, old = self._state, self._loan(node)
+        if state.fleet.has_retired(node, state.now_s):
+            return _NO_LOAN
         if node in state.detector.down:
             # No plan uses it, and it may never answer. If it comes back, its report says what it has taken.
             return old if state.now_s <= old.until_s else _NO_LOAN

@@ -28,7 +28,7 @@ from overfly.ground.records.schema import HEAD, VACATING, LiveJob, head_of, read
 from overfly.ground.records.writer import FencedWriter
 from overfly.ground.sequencer.committer import Committer
 from overfly.ground.sequencer.keeper import FleetKeeper
-from overfly.ground.sequencer.loans import Loans
+from overfly.ground.sequencer.loans import Loans, may_report
 from overfly.ground.stream.changes import StoreJudged, StoreReported
 from overfly.ground.uplink import Uplinks
 from overfly.model.identity import Era, JobId
@@ -158,14 +158,12 @@ class Vacating:
         return _Unvacated(stores, rows[rows[:, tl.PURPOSE] == tl.PASS], since_s, era, now_s)
 
     def _left(self, key: str, old: _Unvacated) -> _Unvacated:
-        """Return `old` without past passes, expired data, and the satellites that are down or free of the job."""
+        """Return `old` without past passes, expired data, and the satellites that are gone or free of the job."""
         state, has_expired = self._state, self._state.now_s > old.rows[:, tl.END].max(initial=0)
         since_s = {
             node: time_s
             for node, time_s in old.since_s.items()
-            if not has_expired
-            and node not in state.detector.down
-            and state.stores.since(node, key, time_s) != 0
+            if not has_expired and may_report(node, state) and state.stores.since(node, key, time_s) != 0
         }
         passes = old.passes[old.passes[:, tl.END] > state.now_s]
         if len(since_s) == len(old.since_s) and len(passes) == len(old.passes):

@@ -2,10 +2,12 @@
 
 import csv
 from pathlib import Path
+from typing import Any
 
 import pytest
 from msgspec.structs import replace
 
+from overfly.ground.uplink import CommandRouter
 from overfly.model.contact import BrokenContact
 from overfly.model.plan import PlanChange, Reservations
 from overfly.resources import timelines as tl
@@ -111,3 +113,22 @@ def test_a_link_that_a_change_has_freed_is_cancelled_only_once_that_is_saved(
         committer.note_saved(["other"])
     stage.run(link["start_s"] - stage.now_s)
     assert bool(stage.all("link_cancelled", **link)) == is_saved
+
+
+def test_neither_end_is_told_if_the_way_to_one_closes_while_the_list_is_saved(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    _, cancelled = staged(tmp_path / "first")
+    route = CommandRouter.route
+
+    def too_late_for_one_end(router: CommandRouter, satellite: str, *more: Any, **named: Any) -> Any:
+        if satellite == cancelled["peer"]:
+            return route(router, satellite, from_s=cancelled["end_s"] + 3000)
+        return route(router, satellite, *more, **named)
+
+    monkeypatch.setattr(CommandRouter, "route", too_late_for_one_end)
+    stage = Stage(tmp_path / "again", chain(), chain("b"), shape="flight", gap_s=3000, policy=POLICY)
+    stage.run(cancelled["start_s"] + 30)
+    assert cancelled["start_s"] in {link.start_s for link in stage.ground_control.state.cancelled.links}
+    assert not stage.all("failure", kind="missed_contact")
+    assert cancelled["peer"] in stage.world.machines[cancelled["node"]].core.links.up

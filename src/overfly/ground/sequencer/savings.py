@@ -67,8 +67,14 @@ class Savings:
             await sleep(self._host, policy.review_gap_s)
 
     def _tell(self, links: list[StandingLink]) -> None:
-        for end in dict.fromkeys(end for link in links for end in (link.a, link.b)):
-            self._uplinks.send(end, CancelLinks(tuple(k for k in links if end in (k.a, k.b))))
+        """Tell both ends of each link, or neither. The way to one may have closed since the link was chosen."""
+        ends = dict.fromkeys(end for link in links for end in (link.a, link.b))
+        ways = {end: self._uplinks.router.route(end) for end in ends}
+        told_s = {end: way.route[-1].end_s if way else math.inf for end, way in ways.items()}
+        in_time = [k for k in links if max(told_s[k.a], told_s[k.b]) + self._policy.notice_s <= k.start_s]
+        for end, way in ways.items():
+            if own := tuple(k for k in in_time if end in (k.a, k.b)):
+                self._uplinks.send(end, CancelLinks(own), way)
 
     def _worth_cancelling(self, reach: Reach, from_s: float, until_s: float) -> Iterator[StandingLink]:
         """Yield the crosslinks to cancel among those that begin in the span, the slowest first."""

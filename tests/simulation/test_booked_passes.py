@@ -137,3 +137,11 @@ def test_a_pass_stays_reserved_until_it_is_over_though_its_job_is_closed(tmp_pat
     ]
     assert {r.resource.partition("/")[0] for r in held} == {booked.satellite, booked.station}
     stage.keeps_every_promise()
+
+
+def test_a_station_that_is_busy_just_as_its_booked_pass_begins_still_has_the_pass(tmp_path: Path) -> None:
+    stage, transfer = booking(tmp_path)
+    run_to(stage, transfer.booked_pass.start_s - 1)
+    stage.lag(transfer.booked_pass.station, 1.2)
+    stage.keeps_every_promise()
+    assert came_down_in_it(stage, transfer) and not stage.all("failure")

@@ -58,3 +58,29 @@ def test_an_erased_station_takes_no_denied_pass_that_new_orbits_have_added(tmp_p
         assert not stage.world.machines[station].core.links.up
         stage.run(20)
     assert stage.all("link_cancelled", node=station, peer=denied.peer, start_s=denied.start_s)
+
+
+@pytest.mark.parametrize("ahead_s", [40, -40], ids=["at its end", "at its start"])
+def test_an_erased_station_takes_no_pass_that_new_orbits_have_trimmed(tmp_path: Path, ahead_s: float) -> None:
+    moved = Shift(300, 400, dict.fromkeys(map(str, range(15)), ahead_s))
+    stage = Stage(tmp_path, chain(not_before_s=12_000), shifts=[moved])
+    stage.run(600)
+    station, plan = stage.world.fleet.stations[-1].name, stage.world.contacts
+    trimmed = next(
+        one
+        for one in plan.of(station, 2000, 12_000)
+        if (whole := plan.as_of(1).around(station, one.peer, one.start_s, one.end_s))
+        and (one.end_s < whole.end_s if ahead_s > 0 else one.start_s > whole.start_s)
+    )
+    stage.run(trimmed.start_s - 300 - stage.now_s)
+    stage.isolate(station, for_s=1200)
+    stage.strike("dropout", station, for_s=10)
+    stage.run(20)
+    while stage.now_s < trimmed.end_s:
+        assert not stage.world.machines[station].core.links.up
+        stage.run(20)
+    assert not stage.all("failure", node=station, kind="missed_contact")
+    stage.keeps_every_promise()
+    assert (
+        f"\n{trimmed.peer},{station},{trimmed.start_s}," not in (tmp_path / "record/contacts.csv").read_text()
+    )

@@ -30,8 +30,8 @@ class Links:
         self.missed_s: dict[str, float] = {}
         """When a contact with each peer last failed."""
         self._opened_s: dict[str, float] = {}
-        self._cancelled: set[tuple[str, float]] = set()
-        """The peer and the start of each crosslink that this node has cancelled."""
+        self._cancelled: dict[str, list[Contact]] = {}
+        """For each peer, the standing contacts that this node has cancelled."""
         self.resumed: dict[str, float] = {}
         """For each peer, the start of a cancelled pass that has been taken up after all, until it opens."""
         self._transmit_on_line: Callable[[str, Bundle], None] | None = None
@@ -50,18 +50,20 @@ class Links:
 
     def cancel(self, contact: Contact) -> None:
         """Do not point for a standing crosslink, and route nothing over it."""
-        self._cancelled = {old for old in self._cancelled if old[1] + _REMEMBER_S > self._host.now()}
-        self._cancelled.add((contact.peer, contact.start_s))
+        earlier, since_s = self._cancelled.get(contact.peer, ()), self._host.now() - _REMEMBER_S
+        self._cancelled[contact.peer] = [*(old for old in earlier if old.start_s > since_s), contact]
         self._host.log("link_cancelled", peer=contact.peer, start_s=contact.start_s, end_s=contact.end_s)
         self._host.cancel(contact)
 
     def note_resumed(self, contact: Contact) -> None:
-        self._cancelled.discard((contact.peer, contact.start_s))
+        self._cancelled[contact.peer] = [
+            one for one in self._cancelled.get(contact.peer, ()) if one != contact
+        ]
         self.resumed[contact.peer] = contact.start_s
         self._host.log("link_resumed", peer=contact.peer, start_s=contact.start_s, end_s=contact.end_s)
 
     def is_cancelled(self, peer: str, start_s: float) -> bool:
-        return (peer, start_s) in self._cancelled
+        return peer in self._cancelled and any(one.includes(peer, start_s) for one in self._cancelled[peer])
 
     def opened(self, contact: Contact) -> None:
         self.up[contact.peer] = contact

@@ -14,6 +14,10 @@ class Contact(Struct, frozen=True, gc=False):
     is_booked: bool = False
     """Whether this is a pass that was booked on demand, and so is not in the standing contact plan."""
 
+    def includes(self, peer: str, start_s: float) -> bool:
+        """Return whether the standing contact with `peer` from `start_s` is this one, or what new orbits left of it."""
+        return peer == self.peer and self.start_s <= start_s < self.end_s
+
 
 class BrokenContact(Extensible, frozen=True, array_like=True):
     """A contact that broke while it was open. It carries nothing until its end, even if both nodes are working."""

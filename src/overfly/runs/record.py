@@ -20,6 +20,7 @@ import msgspec
 
 from overfly.contacts.plan import ContactPlan
 from overfly.model.almanac import FIRST_VERSION, Almanac, FleetVersion
+from overfly.model.contact import Contact
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet
@@ -156,7 +157,12 @@ class Record:
                 a, b, start_s, end_s, mbps = row
                 if versions and versions.has_retired_end(row):
                     continue
-                if peers := [(x, y) for x, y in ((a, b), (b, a)) if (y, x, start_s) in cancelled]:
+                both_ways = (a, b), (b, a)
+                if peers := [
+                    (x, y)
+                    for x, y in both_ways
+                    if any(c.includes(x, start_s) for c in cancelled.get((y, x), ()))
+                ]:
                     unanswered += [(*ends, start_s, end_s, mbps) for ends in peers if len(peers) == 1]
                     continue
                 if versions and row not in added_s and (added := versions.added(row)):
@@ -275,8 +281,8 @@ def _line_of(version: FleetVersion) -> dict[str, object]:
     }
 
 
-def _cancelled_links(events: list[dict[str, Any]]) -> set[tuple[str, str, float]]:
-    """Return each end that did not point for a crosslink, with its peer and the start of that crosslink.
+def _cancelled_links(events: list[dict[str, Any]]) -> dict[tuple[str, str], list[Contact]]:
+    """Return the standing contacts for which an end did not point, as it knew them, by that end and its peer.
 
     An end that has restarted since it cancelled one has forgotten that, and counts as having pointed. So does one that
     cancelled it only after its start, or that has resumed it.
@@ -289,8 +295,11 @@ def _cancelled_links(events: list[dict[str, Any]]) -> set[tuple[str, str, float]
         if e["event"] == "link_cancelled" and not any(e["t"] < t < e["end_s"] for t in starts_s[e["node"]]):
             cancelled.add((e["node"], e["peer"], e["start_s"]))
     cancelled -= {(e["node"], e["peer"], e["start_s"]) for e in events if e["event"] == "link_resumed"}
-    in_time = (e for e in events if e["event"] == "link_cancelled" and e["t"] <= e["start_s"])
-    return cancelled & {(e["node"], e["peer"], e["start_s"]) for e in in_time}
+    contacts = defaultdict(list)
+    for e in (e for e in events if e["event"] == "link_cancelled" and e["t"] <= e["start_s"]):
+        if (e["node"], e["peer"], e["start_s"]) in cancelled:
+            contacts[e["node"], e["peer"]].append(Contact(e["peer"], e["start_s"], e["end_s"], 0))
+    return contacts
 
 
 def _refuse_foreign(out: Path) -> None:

@@ -42,10 +42,11 @@ class Frame(Struct, array_like=True, omit_defaults=True, gc=False):
 
     "offer" means that the sender has queued job data, which triggers any `miss` fault pending at the receiver. "cut"
     means that such a fault at the sender has cut the contact. "call" means that the sender has pointed for a booked
-    pass that begins on this tick and ends at `until_s`. "cancel" means that it will not point for the crosslink that
-    ends then, and "resume" takes that back.
+    pass that begins on this tick and ends at `until_s`. "cancel" means that it will not point for its standing contact
+    from `from_s` until then, and "resume" takes that back.
     """
     until_s: float = 0
+    from_s: float = 0
 
     @classmethod
     def of(cls, sender: str, receiver: str, bundle: Bundle) -> "Frame":

@@ -52,8 +52,10 @@ def tick_s(fleet: Fleet) -> float:
     return next((seconds for seconds in TICKS_S if seconds <= longest_s), TICKS_S[-1])
 
 
-def _link(one: str, other: str, end_s: float) -> tuple[str, str, float]:
-    return min(one, other), max(one, other), end_s
+def _link(notice: Frame) -> tuple[str, Contact]:
+    """Return the contact that a notice cancels or resumes, with the end that comes first by name, as that sees it."""
+    node, peer = sorted((notice.sender, notice.receiver))
+    return node, Contact(peer, notice.from_s, notice.until_s, 0)
 
 
 @dataclass(slots=True, eq=False)
@@ -93,8 +95,8 @@ class Radios:
         self._notices: list[Frame] = []
         self._calls: dict[tuple[str, str], tuple[float, float]] = {}
         """For a node and a peer, the start and end of the last booked pass on which that peer has called the node."""
-        self._cancelled: set[tuple[str, str, float]] = set()
-        """The two nodes, in order of name, and the end of each crosslink for which one of them will not point."""
+        self._cancelled: defaultdict[str, set[Contact]] = defaultdict(set)
+        """The standing contacts for which one end will not point, under the end that comes first by name."""
         self._unaware: set[ContactKey] = set()
         """The node, the peer and the start of each coming contact of which that node has had no word."""
         self.exchange = Exchange()
@@ -116,19 +118,27 @@ class Radios:
         """Open a booked pass at `node` when it begins, if its peer has pointed for it too and both are on the air."""
         machine = self._machines[node]
         a, b = sorted((node, contact.peer), key=self._fleet.index.__getitem__)
-        machine.at(
-            contact.start_s - self._tick_s / 2,
-            partial(self._call, End(machine, contact, (a, b, contact.start_s))),
+        call = partial(self._call, End(machine, contact, (a, b, contact.start_s)))
+        # A node that is only busy is on the air, as it is for a standing contact.
+        self._timeline.at(
+            contact.start_s - self._tick_s / 2, lambda: call() if machine.running else machine.call(call)
         )
 
     def cancel(self, node: str, contact: Contact) -> None:
-        self._cancelled.add(_link(node, contact.peer, contact.end_s))
-        self._notify(Frame(node, contact.peer, notice="cancel", until_s=contact.end_s))
+        notice = Frame(node, contact.peer, notice="cancel", from_s=contact.start_s, until_s=contact.end_s)
+        self._note_cancelled(*_link(notice))
+        self._notify(notice)
+
+    def _note_cancelled(self, node: str, contact: Contact) -> None:
+        self._cancelled[node] = {
+            contact,
+            *(c for c in self._cancelled[node] if c.end_s > self._timeline.now_s),
+        }
 
     def resume(self, node: str, contact: Contact) -> None:
         """Both ends learn of it on the same tick, so that they agree on the next try to open the contact."""
         for ends in ((node, contact.peer), (contact.peer, node)):
-            self._notify(Frame(*ends, notice="resume", until_s=contact.end_s))
+            self._notify(Frame(*ends, notice="resume", from_s=contact.start_s, until_s=contact.end_s))
 
     def transmit(self, sender: str, peer: str, bundle: Bundle) -> None:
         end, now_s = self._ends[sender][peer], self._timeline.now_s
@@ -207,7 +217,7 @@ class Radios:
         """
         for row in rows:
             a, b, start_s, end_s, mbps = row
-            is_cancelled = bool(self._cancelled) and _link(a, b, end_s) in self._cancelled
+            is_cancelled = any(c.includes(max(a, b), start_s) for c in self._cancelled.get(min(a, b), ()))
             is_up = a not in self.off_air and b not in self.off_air and not is_cancelled
             if is_up and a in self._machines:
                 self.control_bytes[a, b, start_s] += SESSION_BYTES
@@ -225,8 +235,6 @@ class Radios:
                     machine.at(start_s + NEVER_UP_S, partial(self._report_down, end, broken=True))
             if not is_up and (again_s := self._timeline.now_s + NEVER_UP_S) < end_s:
                 self._timeline.at(again_s, partial(self._open, [row], first=False))
-            elif is_cancelled:
-                self._cancelled.remove(_link(a, b, end_s))
 
     def _call(self, end: End) -> None:
         """Tell the peer that this end has pointed for a booked pass, just before that begins."""
@@ -320,18 +328,19 @@ class Radios:
                 self._wake(end, end.pacer)
         if self.exchange.in_lockstep:
             self._due_on(now_s + self._tick_s)
-        resumed = set[tuple[str, str, float]]()
+        resumed = list[tuple[str, Contact]]()
         for frame in self.exchange.swap(frames):
             receiver = self._ends[frame.receiver].get(frame.sender)
             if frame.notice == "call":
                 self._calls[frame.receiver, frame.sender] = now_s, frame.until_s
             elif frame.notice == "cancel":
-                self._cancelled.add(_link(frame.sender, frame.receiver, frame.until_s))
+                self._note_cancelled(*_link(frame))
             elif frame.notice == "resume":
-                resumed.add(_link(frame.sender, frame.receiver, frame.until_s))
+                resumed.append(_link(frame))
             elif receiver is not None and receiver.carrying:
                 self._receive(receiver, frame)
-        self._cancelled -= resumed
+        for node, contact in resumed:
+            self._cancelled[node].discard(contact)
 
     def _receive(self, end: End, frame: Frame) -> None:
         bundle = frame.control or frame.signal or frame.data

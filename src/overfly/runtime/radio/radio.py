@@ -341,5 +341,4 @@ class Radio:
 
 
 def _is_part_of(contact: Contact, standing: Contact) -> bool:
-    is_within = standing.start_s <= contact.start_s < standing.end_s
-    return contact.peer == standing.peer and is_within and not contact.is_booked
+    return standing.includes(contact.peer, contact.start_s) and not contact.is_booked

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from overfly.audit.context import Audit
 from overfly.audit.events import Booked, Ordered, Replanned, Stored
+from overfly.audit.forgotten import forgotten_contacts_s
 from overfly.audit.holdings import usable_changes
 from overfly.audit.job_log import ANSWERED, JobLog
 from overfly.audit.outages import DISTURBANCES, KILLS, NO_CONTACT, STOPS, Outage
@@ -70,7 +71,11 @@ class Dependencies:
             self._served[node], from_s, min(self._back_s(outage), by_s)
         ):
             return True
-        return self._overlap(spans, from_s, min(until_s, by_s))
+        return self._overlap(spans, from_s, min(until_s, by_s)) or any(
+            max(plan.t, start_s) <= by_s
+            for plan in self._log.all(Booked)
+            for start_s in forgotten_contacts_s(self._audit, plan, node, outage)
+        )
 
     def took_slot(self, node: str, outage: Outage, at_s: float) -> bool:
         """Return whether `outage` held at `at_s`, and lasted into what a failed job's last plan had booked on `node`.

@@ -39,6 +39,13 @@ class Started(Logged):
     """A node has started."""
 
 
+class FleetHeard(Logged, tag="fleet_heard"):
+    """A node has heard a version of the fleet, or has found it on its disk. A record need not have this event."""
+
+    version: int
+    heard_s: float
+
+
 class FleetChanged(Logged, tag="fleet_changed"):
     """Ground control has committed a new version of the fleet."""
 
@@ -343,7 +350,7 @@ Event = (
     Started | FleetChanged | Failure | Incident | Fault | Booked | Ordered | Replanned | Delivered | Failed
     | Captured | Computed | Saved | Superseded | Stored | Kept | Released | SetAside | ReadAgain
     | PassesDenied | DenialWithdrawn | RemovalAsked | RemovalFound | ProductDeleted | Expired | Uploaded
-    | Disturbance | SpareDeclined | Abandoned | Drawing | Relayed
+    | Disturbance | SpareDeclined | FleetHeard | Abandoned | Drawing | Relayed
 )  # fmt: skip
 
 

@@ -26,6 +26,7 @@ from overfly.audit.events import (
     Failure,
     Fault,
     FleetChanged,
+    FleetHeard,
     Incident,
     JobEvent,
     PassesDenied,
@@ -103,6 +104,7 @@ class Events:
     faults: list[Fault] = field(default_factory=list)
     disturbances: list[Disturbance] = field(default_factory=list)
     commits: list[FleetChanged] = field(default_factory=list)
+    versions_heard: list[FleetHeard] = field(default_factory=list)
     denials: list[PassesDenied] = field(default_factory=list)
     removals: list[RemovalAsked] = field(default_factory=list)
     removals_found: list[RemovalFound] = field(default_factory=list)
@@ -125,6 +127,8 @@ class Events:
                 self.starts.append(event)
             elif isinstance(event, FleetChanged):
                 self.commits.append(event)
+            elif isinstance(event, FleetHeard):
+                self.versions_heard.append(event)
             elif isinstance(event, ProductDeleted):
                 self.removals_found.append(RemovalFound(event.t, event.node, jobs=(event.job,)))
             elif isinstance(event, Expired):
@@ -167,6 +171,7 @@ class Events:
             self.incidents,
             self.faults,
             self.commits,
+            self.versions_heard,
             self.disturbances,
             self.removals,
             self.removals_found,

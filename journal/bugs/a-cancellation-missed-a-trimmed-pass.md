@@ -8,6 +8,6 @@
 
 **Fix.** All four use the real radio's rule, `Contact.includes`.
 
-**Tests.** `test_an_erased_station_takes_no_pass_that_new_orbits_have_trimmed`.
+**Tests.** `test_an_erased_station_takes_no_pass_that_new_orbits_have_trimmed` and `test_a_trimmed_pass_that_is_taken_up_late_is_not_logged_as_missed`.
 
 **Cost.** None.

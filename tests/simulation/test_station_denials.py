@@ -4,6 +4,8 @@ from pathlib import Path
 
 import pytest
 
+from overfly.ground.network.messages import BookedPasses
+from overfly.model.contact import Contact
 from overfly.simulation.disk import MemoryDisk
 from tests.new_orbits import Shift
 from tests.simulation.stage import Stage, chain
@@ -60,10 +62,9 @@ def test_an_erased_station_takes_no_denied_pass_that_new_orbits_have_added(tmp_p
     assert stage.all("link_cancelled", node=station, peer=denied.peer, start_s=denied.start_s)
 
 
-@pytest.mark.parametrize("ahead_s", [40, -40], ids=["at its end", "at its start"])
-def test_an_erased_station_takes_no_pass_that_new_orbits_have_trimmed(tmp_path: Path, ahead_s: float) -> None:
+def erased_before_a_trimmed_pass(folder: Path, ahead_s: float) -> tuple[Stage, str, Contact]:
     moved = Shift(300, 400, dict.fromkeys(map(str, range(15)), ahead_s))
-    stage = Stage(tmp_path, chain(not_before_s=12_000), shifts=[moved])
+    stage = Stage(folder, chain(not_before_s=12_000), shifts=[moved])
     stage.run(600)
     station, plan = stage.world.fleet.stations[-1].name, stage.world.contacts
     trimmed = next(
@@ -76,6 +77,12 @@ def test_an_erased_station_takes_no_pass_that_new_orbits_have_trimmed(tmp_path: 
     stage.isolate(station, for_s=1200)
     stage.strike("dropout", station, for_s=10)
     stage.run(20)
+    return stage, station, trimmed
+
+
+@pytest.mark.parametrize("ahead_s", [40, -40], ids=["at its end", "at its start"])
+def test_an_erased_station_takes_no_pass_that_new_orbits_have_trimmed(tmp_path: Path, ahead_s: float) -> None:
+    stage, station, trimmed = erased_before_a_trimmed_pass(tmp_path, ahead_s)
     while stage.now_s < trimmed.end_s:
         assert not stage.world.machines[station].core.links.up
         stage.run(20)
@@ -84,3 +91,12 @@ def test_an_erased_station_takes_no_pass_that_new_orbits_have_trimmed(tmp_path: 
     assert (
         f"\n{trimmed.peer},{station},{trimmed.start_s}," not in (tmp_path / "record/contacts.csv").read_text()
     )
+
+
+def test_a_trimmed_pass_that_is_taken_up_late_is_not_logged_as_missed(tmp_path: Path) -> None:
+    stage, station, trimmed = erased_before_a_trimmed_pass(tmp_path, -40)
+    stage.run(trimmed.start_s + 5 - stage.now_s)
+    (core := stage.world.machines[station].core)._passes.follow(BookedPasses((1, 1), ()))
+    stage.run(30)
+    assert trimmed.peer in core.links.up
+    assert not stage.all("failure", node=station, kind="missed_contact")

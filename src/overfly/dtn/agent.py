@@ -119,7 +119,7 @@ class Agent(CustodyOwner):
         A booked pass that never came up says nothing about the peer's health, since the peer may not have had word of
         it. It is a failure only for the pieces that waited for it, and ground control hears of their detours.
         """
-        was_late = self.links.resumed.get(contact.peer) == contact.start_s
+        was_late = self.links.is_resumed(contact.peer, contact.start_s)
         broken = broken and not (was_late or self.links.is_cancelled(contact.peer, contact.start_s))
         is_unanswered = contact.is_booked and contact.peer not in self.links.up
         # A peer that is leaving may have heard of its retirement before this node has.

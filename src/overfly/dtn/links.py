@@ -32,8 +32,8 @@ class Links:
         self._opened_s: dict[str, float] = {}
         self._cancelled: dict[str, list[Contact]] = {}
         """For each peer, the standing contacts that this node has cancelled."""
-        self.resumed: dict[str, float] = {}
-        """For each peer, the start of a cancelled pass that has been taken up after all, until it opens."""
+        self._resumed: dict[str, Contact] = {}
+        """For each peer, a cancelled pass that has been taken up after all, until it opens."""
         self._transmit_on_line: Callable[[str, Bundle], None] | None = None
 
     def add_line(self, transmit: Callable[[str, Bundle], None]) -> None:
@@ -59,15 +59,18 @@ class Links:
         self._cancelled[contact.peer] = [
             one for one in self._cancelled.get(contact.peer, ()) if one != contact
         ]
-        self.resumed[contact.peer] = contact.start_s
+        self._resumed[contact.peer] = contact
         self._host.log("link_resumed", peer=contact.peer, start_s=contact.start_s, end_s=contact.end_s)
 
     def is_cancelled(self, peer: str, start_s: float) -> bool:
         return peer in self._cancelled and any(one.includes(peer, start_s) for one in self._cancelled[peer])
 
+    def is_resumed(self, peer: str, start_s: float) -> bool:
+        return peer in self._resumed and self._resumed[peer].includes(peer, start_s)
+
     def opened(self, contact: Contact) -> None:
         self.up[contact.peer] = contact
-        self.resumed.pop(contact.peer, None)
+        self._resumed.pop(contact.peer, None)
         self._opened_s[contact.peer] = self._host.now()
 
     def closed(self, contact: Contact, *, broken: bool) -> None:

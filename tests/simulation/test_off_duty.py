@@ -1,16 +1,20 @@
 """Nothing is kept on a node, or reserved there, before it has joined the fleet or once it has retired."""
 
+import json
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
+from overfly.audit.check import check
 from overfly.ground.records.schema import LOAN
 from overfly.model.messages import LonePieces, Telemetry
 from overfly.satellite.core import SatelliteCore
+from overfly.workloads.faults import Fault
 from tests.new_orbits import Shift
 from tests.simulation.stage import Stage, chain, early_and_late_capture
 from tests.simulation.test_joining_and_leaving import LIMA
+from tests.simulation.test_new_orbits import planned
 from tests.swarm.fleets import ALL_SHAPES
 
 HOUR_S = 3600
@@ -48,3 +52,22 @@ def test_a_station_that_hears_no_site_leaves_no_spare_with_one_that_has_yet_to_j
     stage.strike("dropout", *sorted(stage.holders("a", "cap") - {station}), for_s=300)
     assert joins.from_s <= stage.until("stored", node="lima")["t"] < 4 * HOUR_S
     stage.keeps_every_promise()
+
+
+def test_what_a_rollback_brings_back_to_a_retired_satellite_breaks_no_promise(tmp_path: Path) -> None:
+    camera = planned(tmp_path, chain(), shape="tight")[1]["a"].tasks[0].node
+    stage = Stage(tmp_path, chain(), shape="tight", shifts=[Shift(300, 3 * HOUR_S, {}, leaving=[camera])])
+    held_s, struck_s = stage.until("captured", node=camera)["t"] + 10, 3.5 * HOUR_S
+    stage.inject(Fault(struck_s, "rollback", camera, for_s=60, age_s=struck_s - held_s))
+    kept = stage.until("kept", node=camera)
+    stage.keeps_every_promise()
+    stored = kept | {
+        "event": "stored",
+        "t": kept["t"] + 100,
+        "step": "ortho",
+        "offset_mb": 0,
+        "size_mb": 1,
+        "from": None,
+    }
+    (tmp_path / "record/events/planted.jsonl").write_text(json.dumps(stored) + "\n")
+    assert any("out of service" in found.message for found in check(tmp_path / "record").violations)

@@ -39,6 +39,7 @@ from overfly.satellite.worker import Worker
 from overfly.simulation.machine import Machine
 from overfly.simulation.shards import SimulatedShard
 from overfly.simulation.world import World
+from overfly.workloads.faults import Fault
 from tests.swarm.copies import CopyBound
 
 CHECKS_TO_CATCH_UP = 4
@@ -335,7 +336,7 @@ def unheard_orbits(world: World) -> Iterator[str]:
                 yield f"{name} has version {known.latest} of the fleet, and has not confirmed the latest"
 
 
-def leftovers(world: World) -> Iterator[str]:
+def leftovers(world: World, faults: Iterable[Fault] = ()) -> Iterator[str]:
     """Yield all state about jobs outside the archives and products. None may remain after the last fault."""
     for prefix in (LIVE, VACATING, LOAN, JOB, TOMBSTONE, HISTORY, SEGMENT):
         for entry in world.cluster.scan(prefix, "", 3):
@@ -347,8 +348,14 @@ def leftovers(world: World) -> Iterator[str]:
             yield f"the archive of {site} is not whole"
         elif machine.running and not has_intact_segments(machine.core.archive):
             yield f"the archive of {site} has a damaged segment"
+    # Nothing can tell a node that starts on an old disk once it has retired that its old jobs are over.
+    rosters = [m.core.fleet for site in world.fleet.sites if (m := world.machines[site]).running]
+    rollbacks = (fault for fault in faults if fault.kind == "rollback")
+    unreachable = {
+        f.node for f in rollbacks for roster in rosters if roster.has_retired(f.node, f.at + (f.for_s or 0))
+    }
     for name, machine in world.machines.items():
-        if name not in world.radios.off_air:
+        if name not in world.radios.off_air and name not in unreachable:
             for what, things in _memory(machine, world.radios.off_air).items():
                 if things:
                     yield f"{name} still has {what}: {str(list(things)[:3])[:120]}"

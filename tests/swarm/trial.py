@@ -217,7 +217,7 @@ class Trial:
             self._give_up_lost_nodes()
         problems = [
             *self._invariants.broken.values(),
-            *(f"settling: {left}" for left in leftovers(self.world)),
+            *(f"settling: {left}" for left in leftovers(self.world, self.faults)),
         ]
         if not self._simulation.analysts.settled:
             problems.append("settling: a client is still waiting")
@@ -315,7 +315,11 @@ class Trial:
         return due_s
 
     def _is_quiet(self) -> bool:
-        return self.now_s > self.busy_until_s and self._simulation.settled and not any(leftovers(self.world))
+        return (
+            self.now_s > self.busy_until_s
+            and self._simulation.settled
+            and not any(leftovers(self.world, self.faults))
+        )
 
     def _on_event(self, t: float, node: str, event: str, fields: Mapping[str, object]) -> None:
         self._write(t, node, event, fields)

@@ -10,7 +10,7 @@ from overfly.audit.custody import EXPIRY_S
 from overfly.audit.holdings import Traces
 from overfly.audit.job_log import JobLog
 from overfly.audit.outages import NO_CONTACT
-from overfly.audit.service import check_holding_in_service, was_given_up
+from overfly.audit.service import came_back_in_retirement, check_holding_in_service, was_given_up
 from overfly.audit.tolerance import SIZE_MB
 from overfly.audit.verdict import Rule
 
@@ -31,6 +31,8 @@ class Stores:
             for part in trace.parts:
                 for holding in (*part.holdings, *part.aside):
                     if holding.node in self._changing:
+                        if came_back_in_retirement(self._audit, holding):
+                            continue
                         check_holding_in_service(self._audit, log.key, holding)
                     if holding.node not in self._audit.stations:
                         self.held[holding.node].extend((holding.from_s, holding.until_s, part.size_mb))

@@ -28,7 +28,7 @@ from overfly.ground.records.schema import (
     head_of,
 )
 from overfly.ground.site import SiteCore
-from overfly.model.fleet import Fleet
+from overfly.model.fleet import Fleet, Variant
 from overfly.model.job import UNDER_WAY, JobRecord
 from overfly.model.plan import Reservations
 from overfly.model.ports import PIECES
@@ -273,10 +273,21 @@ class Invariants:
                 if job != closed and committed != self._ledger.held.get(job):
                     self._overtaken[committed].append(self._ledger.held[closed])
 
+    def _follow_refits(self) -> None:
+        """Give each store its true size. Reservations number the other resources as they did before any refit."""
+        world, fleet = self._world, self._ledgers_fleet
+        true = world.contacts.almanac.roster(world.fleet, world.timeline.now_s).capabilities
+        if resized := [
+            Variant((name,), storage_mb=true[name].storage_mb)
+            for name, node in fleet.capabilities.items()
+            if node.storage_mb != true[name].storage_mb
+        ]:
+            fleet = replace(fleet, variants=(*fleet.variants, *resized), origin=fleet.first)
+            self._ledger, self._ledgers_fleet = self._ledger_for(fleet), fleet
+
     def _reserve(self, reservations: Reservations) -> None:
         self._changes += 1
-        fleet = self._world.contacts.almanac.roster(self._world.fleet, self._world.timeline.now_s)
-        self._ledger, self._ledgers_fleet = self._ledger_for(fleet), fleet
+        self._follow_refits()
         job, rows = reservations.owner, self._ledger.unpack(reservations)
         # Bytes that are in a store already are reserved whether or not they fit.
         new = replace(reservations, packed=self._ledger.pack(job, rows[rows[:, FLAGS] & SUNK == 0]).packed)

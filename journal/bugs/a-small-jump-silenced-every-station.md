@@ -6,7 +6,7 @@
 
 **Cause.** A station counted as unreachable if it was unheard when the records last confirmed the term. After the jump, a confirmation could come before the first heartbeat.
 
-**Fix.** Just after its own pause or jump, a station takes only those for silent that were so before.
+**Fix.** Just after its own pause or jump, a station takes only those for silent that were so before. At first that held after a pause of any length, which let a job fail while a silent station might have its product. `tests/ground/jobs/test_giving_up.py` caught that, and it now holds only after a short one.
 
 **Tests.** That test, unchanged, and `test_a_small_jump_of_the_leaders_clock_costs_no_shard_at_any_phase`.
 

@@ -401,3 +401,11 @@ async def test_an_order_follows_the_jobs_whose_deliveries_a_new_era_has_lost() -
         assert (order.status, order.share_covered) == (status, share) and "restored" in order.reason
     told = {its_id: json.loads(body)["type"] for _, its_id, body in world.posts}
     assert {"order.delivered", "order.partly_delivered", "order.failed"} <= set(told.values())
+
+
+def test_the_delay_of_a_period_that_had_begun_counts_from_when_it_was_ordered() -> None:
+    now, terms = EPOCH + timedelta(hours=6), Terms(not_before_s=4 * HOUR_S)
+    first = first_period("FREQ=DAILY", EPOCH, now, may_have_begun=True)
+    standing = StandingOrder("watch", "active", "ada", "mosaic", terms, "", now, "FREQ=DAILY", EPOCH, first)
+    order = progress.order_for_period(standing, ground(1), now)
+    assert progress.terms_of(order, order.parts[0], now + timedelta(hours=1)).not_before_s == 3 * HOUR_S

@@ -8,6 +8,7 @@ import pytest
 
 from overfly.ground.products.parts import products_in
 from overfly.ground.records import removals
+from overfly.ground.records.archive import Segment, unpack
 from overfly.ground.records.schema import HEAD, SEGMENT, TOMBSTONE, head_of
 from overfly.model.expiry import ExpiryChange, Horizon
 from overfly.model.future import Future, spawn
@@ -176,7 +177,7 @@ def test_a_policy_expires_only_what_is_old_and_a_longer_one_brings_nothing_back(
     stage = Stage(tmp_path, chain(), chain("b"), gap_s=5 * 3600)
     until_archived(stage, 2)
     site, archive = core(stage).host.name, core(stage).archive
-    history, size_bytes = at_desk(stage, site, "history", "a"), len(archive.read(1))
+    history, [whole] = at_desk(stage, site, "history", "a"), Segment.verified(archive.read(1)).jobs
     due = keep(stage, 3 * HOUR, 3 * HOUR, dry_run=True).would_expire
     assert (due.products, due.jobs, due.size_mb, due.is_estimate) == (
         1,
@@ -196,7 +197,10 @@ def test_a_policy_expires_only_what_is_old_and_a_longer_one_brings_nothing_back(
     stage.run(6 * 3600)
     assert [stage.ask(site, "product", key).code for key in "ab"] == [410, 200]
     assert [job.key for job in at_desk(stage, site, "list_jobs", Query()).jobs] == ["b"]
-    assert at_desk(stage, site, "history", "a").code == 410 and len(archive.read(1)) < size_bytes / 2
+    assert at_desk(stage, site, "history", "a").code == 410
+    [stored] = Segment.verified(archive.read(1)).jobs
+    assert unpack(stored.history) == unpack(whole.history).thinned() and whole.history not in archive.read(1)
+    assert len(archive.read(1)) < len(whole.history)
     assert stage.ask(site, "submit", "a", chain()).record.removed == "expired"
     left = result(stage, core(stage).service.history("a", FIRST_OPERATOR, or_captures=True))
     assert [(left.job.step[task.step].lon, task.start_s) for task in left.tasks] == [

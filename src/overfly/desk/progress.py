@@ -61,6 +61,9 @@ def order_for_period(standing: StandingOrder, cuts: Sequence[Cut], now: datetime
     order = new_order(key, standing.owner, standing.recipe, terms, standing.fingerprint, cuts, ordered)
     parts = (replace(part, tiles_hash=cut.tiles_hash) for part, cut in zip(order.parts, cuts, strict=True))
     order = replace(order, created=period.opens, standing=standing.key, parts=tuple(parts))
+    if terms.not_before_s:  # It counts from `created`.
+        not_before_s = terms.not_before_s + (ordered - order.created).total_seconds()
+        order = replace(order, terms=replace(terms, not_before_s=not_before_s))
     if standing.status == "paused":
         skipped = (
             replace(part, status="cancelled", reason="its standing order was paused") for part in order.parts

@@ -302,14 +302,19 @@ class Membership:
         return self._boot_s.get(station, -math.inf)
 
     def silent(self) -> set[str]:
-        """Return the stations that are not heard, unless this one's own pause or jump in time explains that."""
+        """Return the stations that are not heard, unless a short pause or jump in this one's time explains that.
+
+        Anything may have happened during a long one, so each station is silent until it is heard again.
+        """
         if len(self._heard_s) < len(self._fleet.stations):
             joined = (one.name for one in self._fleet.stations if one.name not in self._heard_s)
             self._heard_s = dict.fromkeys(joined, -math.inf) | self._heard_s
         unheard = set(takewhile(lambda station: not self.hears(station), self._heard_s))
-        if not (unheard and self.has_just_woken):
+        dozed_s = self._dozed_s if self._is_awake else self._ticked_s
+        is_short = self._host.now() < dozed_s + PATIENCE_WALL_S * self._host.speed
+        if not (unheard and self.has_just_woken and is_short):
             return unheard
-        missed_s = (self._dozed_s if self._is_awake else self._ticked_s) - SILENT_WALL_S * self._host.speed
+        missed_s = dozed_s - SILENT_WALL_S * self._host.speed
         return {station for station in unheard if self._heard_s[station] <= missed_s}
 
     @property

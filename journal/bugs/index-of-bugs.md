@@ -6,6 +6,9 @@
 
 | | |
 |---|---|
+| [the replacement of a lost copy was forgotten, or refused](a-lost-copy-was-forgotten-or-refused.md) | |
+| [a product that was left out of one backup stayed out of every increment](a-product-that-was-left-out-stayed-out.md) | |
+| [a site was ready while most of its products were corrupt](a-site-was-ready-with-corrupt-products.md) | |
 | [a backup dropped the captures of a job that had just expired](a-backup-dropped-an-expired-jobs-captures.md) | |
 | [a holder that heard nothing waited 75 minutes](a-holder-waited-75-minutes.md) | |
 | [a leader whose clock jumped ahead deleted outages and denials](a-jump-ahead-deleted-outages.md) | |
@@ -105,6 +108,33 @@
 
 | | |
 |---|---|
+| [a plan that broke while no site led named no site](a-break-without-a-leader-named-no-site.md) | |
+| [a closed line lost its corridor](a-closed-line-lost-its-corridor.md) | |
+| [an outage that was in doubt named untouched jobs](a-doubtful-outage-named-jobs.md) | |
+| [a clock that was a little ahead expired products early](a-fast-clock-expired-products-early.md) | |
+| [new orbits of a leaving satellite were dropped](a-leavers-new-orbits-were-dropped.md) | |
+| [a lost piece passed for a late one](a-lost-piece-passed-for-a-late-one.md) | |
+| [a window that took in a minute of the next dawn lost its last light](a-minute-of-dawn-cost-the-last-light.md) | |
+| [a mirrored area passed for the same ground](a-mirrored-area-passed-for-the-same.md) | |
+| [a healthy leader doubted its own admissions](a-plain-station-put-admissions-in-doubt.md) | |
+| [a restore guessed that the fleet file was unchanged](a-restore-guessed-the-fleet-file.md) | |
+| [a stop gave `ipn:` numbers out again](a-stop-gave-ipn-numbers-out-again.md) | |
+| [a stop's hardware waited for the last announced change](a-stops-hardware-waited.md) | |
+| [an analyst's console was live while a control site was down](analysts-console-missed-a-down-site.md) | |
+| [another job under the same key reset a job's start](another-job-under-the-key-reset-a-jobs-start.md) | |
+| [gaps in a scene showed change](gaps-in-a-scene-showed-change.md) | |
+| [jobs were refused after a stop with stale elements](jobs-were-refused-after-a-stop.md) | |
+| [joining a team hid one's earlier products](joining-a-team-hid-earlier-products.md) | |
+| [an order's `--not-before` began again for each part that had waited](not-before-began-again-for-each-part.md) | |
+| [a restored order was delivered though its job had failed](order-delivered-without-a-product.md) | |
+| [a product's platform lost its title in a restore](platform-lost-its-title.md) | |
+| [`backup --reuse` carried a deleted product into every later backup](reuse-kept-deleted-products.md) | |
+| [silent sites vouched for a wrong clock](silent-sites-vouched-for-a-wrong-clock.md) | |
+| [schedules went by stale orbits just after a restore](stale-schedules-after-a-restore.md) | |
+| [two broken links look like an outage](two-broken-links-look-like-an-outage.md) | |
+| [two fleets gave their messages the same `webhook-id`](two-fleets-shared-a-webhook-id.md) | |
+| [in winter, an area started before most of it had daylight](winter-area-started-too-soon.md) | |
+| [a wrong clock failed plug-ins, expired pieces, and dated backups, the trail and links](wrong-clocks-decided-and-dated.md) | |
 | [a piece that was written too late is held after a restart](a-late-piece-is-held-after-a-restart.md) | |
 | [a site that had been paused refused a resent job](a-paused-site-refused-a-resent-job.md) | |
 | [an open console listed expired products as delivered](an-open-console-missed-expiry.md) | |
@@ -293,6 +323,15 @@
 
 | | |
 |---|---|
+| [a large move ignored later denials](a-large-move-ignored-later-denials.md) | |
+| [a satellite that had moved was given the fleet's widest camera](a-moved-satellite-had-the-widest-camera.md) | |
+| [a satellite kept an orbit that the upgrade's stop had replaced](a-satellite-kept-a-replaced-orbit.md) | |
+| [a sliver crashed the cutting of an area](a-sliver-crashed-the-cutting.md) | |
+| [a flood with an operator's token delayed every other client](an-operators-flood-delayed-everybody.md) | |
+| [hosts did not follow the roster back](hosts-did-not-follow-the-roster-back.md) | |
+| [many fields were merged, or outgrew their job](many-fields-outgrew-their-job.md) | |
+| [one cancelled job stopped all archiving](one-draining-job-stopped-archiving.md) | |
+| [the check slowed with each version](the-check-slowed-with-each-version.md) | |
 | [a filter on Raft's port alone went unseen](a-filter-on-rafts-port-went-unseen.md) | |
 | [a revoked member's webhook heard of the team's jobs](a-revoked-members-webhook-heard-of-the-team.md) | |
 | [a host whose clock stood for 3 s lost its shard or the lead](a-standing-clock-looked-like-silence.md) | |
@@ -418,6 +457,21 @@
 
 | | |
 |---|---|
+| [a simulated station that was busy for a moment lost a booked pass](a-busy-simulated-station-lost-a-booked-pass.md) | |
+| [a cancellation missed a pass that new orbits had trimmed](a-cancellation-missed-a-trimmed-pass.md) | |
+| [a late capture took another job's turn of the camera](a-late-capture-took-anothers-turn.md) | |
+| [a loan of storage outlasted its satellite](a-loan-outlasted-its-satellite.md) | |
+| [the check blamed Overfly for a rollback of a retired satellite](a-retired-satellite-was-rolled-back.md) | |
+| [a small jump of the leader's clock silenced every station](a-small-jump-silenced-every-station.md) | |
+| [a spare went to a station that had yet to join](a-spare-went-to-a-station-off-duty.md) | |
+| [an early delivery left a booked pass unanswered](an-early-delivery-left-a-pass-unanswered.md) | |
+| [lagging satellites used up a job's tries](lagging-satellites-used-up-a-jobs-tries.md) | |
+| [only one end heard in time of a cancelled crosslink](one-end-heard-of-a-cancelled-crosslink.md) | |
+| [stations that stood still were blamed for a missing copy](standing-stations-were-blamed-for-a-copy.md) | |
+| [the check did not see that an erased satellite had forgotten a contact](the-check-missed-a-forgotten-contact.md) | |
+| [the check missed three true causes](the-check-missed-true-causes.md) | |
+| [the fortnight recorded contacts that were not flown](the-fortnight-recorded-contacts-that-were-not-flown.md) | |
+| [the swarm followed a refit and a skewed clock only by half](the-swarm-modelled-two-changes-by-half.md) | |
 | [a postponed step took a slot of its own job](a-postponed-step-took-its-own-jobs-slot.md) | |
 | [a job was refused for a crowd that came before it](a-crowd-counted-against-every-job.md) | |
 | [a full disk spoilt a download for good](a-full-disk-spoilt-a-download-for-good.md) | |

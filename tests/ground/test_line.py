@@ -208,3 +208,8 @@ def calls_to_carry(pieces: int) -> int:
 def test_a_piece_costs_a_station_no_more_for_the_many_that_wait_with_it() -> None:
     """Thousands of spares, queued when a site fell silent, once kept every station busy for minutes on end."""
     assert calls_to_carry(600) < 15 * calls_to_carry(60)
+
+
+def test_a_request_for_a_turn_that_comes_twice_takes_the_line_once() -> None:
+    line, asked = Network().lines[B], msg.AskTurn(A, "0/0", 0, 2, msg.Slot(0, 20, 0), 18, True, None)
+    assert line.grant(asked) == line.grant(asked) == msg.TurnAnswer("0/0", "granted", 2)

@@ -1,4 +1,4 @@
-"""Seeds of the swarm that break a rule, and have not been traced."""
+"""Seeds of the swarm that break a rule, and have no scenario of their own."""
 
 import pytest
 
@@ -6,13 +6,9 @@ from tests.known_issues.marks import BrokenPromise, promised
 from tests.swarm.test_swarm import problems
 
 SEEDS = {
-    "a product is short of a copy for 55 minutes": 3458200537,
-    "a product at two sites waits for an hour": 100000048200149,
-    "a piece arrives long after its sender let it go": 100001053200473,
-    "an untouched job's plan breaks": 1200251,
-    "a slow step is named without a cause": 56200280,
-    "an admission is doubted without a fault": 55200023,
-    "an admission is doubted without a fault, under cloud": 460200439,
+    "a product at two sites waits while a slow planner repairs its job": 100000305306264,
+    "a copy waits while one site is lost and another stands still": 2010304098,
+    "a delivery over limited lines is held up, and no cause is logged": 45307554,
 }
 
 

@@ -7,6 +7,7 @@ import pytest
 
 from overfly.dtn.late_pieces import LATE
 from overfly.ground.network.messages import Forward
+from overfly.model.identity import JobId
 from overfly.model.plan import Output
 from overfly.runtime.node.ports import store_deadline_s
 from overfly.simulation.disk import MemoryDisk
@@ -157,3 +158,12 @@ def test_a_simulated_station_writes_no_piece_while_its_loop_is_busy(tmp_path: Pa
     stage.run(59)
     assert len({event["t"] for event in stage.all("stored", node=down.to)}) == 1
     assert stage.keeps_every_promise().figures["delivered"] == 1
+
+
+def test_a_slow_piece_goes_when_its_job_ends(tmp_path: Path) -> None:
+    stage, machine = with_slow_syncs(tmp_path)
+    [(piece, data)] = cut(X, b"1", 1, 10, {}, 9000)
+    machine.core.store.take(piece, data, stage.world.fleet.satellites[0].name, closes_s=stage.now_s + 600)
+    assert has_late_pieces(machine)
+    machine.core.store.release_job(JobId("x", X.era))
+    assert not has_late_pieces(machine)

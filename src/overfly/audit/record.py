@@ -122,7 +122,7 @@ class Events:
                 if type(event) is Computed:
                     self.steps_at.setdefault(event.node, []).append((event.start, event.t))
                 elif type(event) is Abandoned and not event.is_capture:
-                    self.steps_at.setdefault(event.node, []).append((event.start, event.end))
+                    self.steps_at.setdefault(event.node, []).append((event.start, min(event.end, event.t)))
             elif isinstance(event, Started):
                 self.starts.append(event)
             elif isinstance(event, FleetChanged):

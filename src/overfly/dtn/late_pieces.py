@@ -11,6 +11,7 @@ from overfly.dtn.index import Held
 from overfly.dtn.rations import Rations
 from overfly.model import codec
 from overfly.model.bundles import Piece
+from overfly.model.identity import JobId
 from overfly.model.plan import Output
 from overfly.model.ports import PIECES, Host
 from overfly.model.timeouts import PATIENCE_WALL_S
@@ -56,6 +57,10 @@ class LatePieces:
         if held := self._pieces.get(output, {}).pop(index, None):
             self._rations.remove(held.charge)
             self._host.disk.delete(LATE, held.key)
+
+    def discard_job(self, job: JobId) -> None:
+        for held in [held for own in self._pieces.values() for held in own.values() if held.ends_with(job)]:
+            self.discard(held.piece.output, held.piece.index)
 
     def _keep_waiting(self, output: Output, at_least_s: float = 0) -> None:
         until_s = max(at_least_s, self._host.now() + max(AWAITED_S, PATIENCE_WALL_S * self._host.speed))

@@ -407,6 +407,7 @@ class Store(Index):
     def release_job(self, job: JobId) -> None:
         """Release all the pieces of a job that has ended, and delete those that were set aside."""
         self.release(self.ending_with(job))
+        self._late.discard_job(job)
         for place in [place for place, held in self._aside.items() if held.ends_with(job)]:
             self._release_aside(self._aside.pop(place))
 

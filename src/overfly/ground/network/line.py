@@ -72,6 +72,8 @@ class Line:
         """Until when the line inwards is kept from copies of products, for data of a job that is under way."""
         self._coming: dict[str, tuple[Slot, float]] = {}
         """For each peer, the slot of the last piece that it began to send in one, and when that will have crossed."""
+        self._answers: dict[str, msg.TurnAnswer] = {}
+        """The latest answer to each peer. A request that comes twice gets it again, and takes no second turn."""
 
     # Sending
 
@@ -207,6 +209,8 @@ class Line:
 
     def grant(self, asked: msg.AskTurn) -> msg.TurnAnswer:
         """Give another station a turn on this line inwards, if it is free soon enough."""
+        if (answer := self._answers.get(asked.station)) and answer.turn_id == asked.turn_id:
+            return answer
         earliest_s = max(asked.start_s, self._host.now() - self._catch_up_s())
         start_s = max(self._in_s, earliest_s)
         hold_s = max(HOLD_S, 1.5 * POLL_WALL_S * self._host.speed)
@@ -228,6 +232,7 @@ class Line:
                 self._coming[asked.station] = asked.slot, self._in_s + asked.later_s
         if asked.is_under_way:
             self._wanted_s = max(self._wanted_s, answer.until_s)
+        self._answers[asked.station] = answer
         return answer
 
     def _catch_up_s(self) -> float:

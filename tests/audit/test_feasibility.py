@@ -446,29 +446,3 @@ def test_only_a_node_on_the_way_of_the_word_of_a_jobs_end_can_have_lost_it(
     draft.log(140, CAMERA, "failure", kind="room_taken", about=[node], jobs=["j"], store=CAMERA, by="k")
     late = [v for v in check(draft.write()).violations if v.rule == Rule.LATE and "job j" in str(v)]
     assert bool(late) != is_cause
-
-
-@pytest.mark.parametrize(("reported_s", "is_true"), [(40, True), (25, False), (5, False), (None, False)])
-def test_room_counts_as_taken_if_it_was_so_at_the_stores_last_report(
-    draft: Draft, reported_s: float | None, is_true: bool
-) -> None:
-    draft.workload.append({"at": 10, "job": draft.job | {"key": "k"}})
-    draft.log(11, "alpha", "booked", job="k", nodes=[SPARE, "alpha"])
-    draft.stored(30, WORKER, "cap", SPARE, job="k")
-    draft.piece(50, WORKER, "released", "cap", job="k")
-    draft.fault(20, "blackout", SPARE, 20)
-    book_nearly_all_of(draft, WORKER)
-    make_late(draft)
-    taken = {"store": WORKER, "by": "k", "reported_s": reported_s}
-    draft.log(60, "alpha", "failure", kind="room_taken", about=[SPARE], jobs=["j"], **taken)
-    late = [v for v in check(draft.write()).violations if v.rule == Rule.LATE and "job j" in str(v)]
-    assert bool(late) != is_true
-
-
-def test_a_site_takes_as_long_to_get_over_a_partition_as_over_a_stop(draft: Draft) -> None:
-    make_late(draft)
-    draft.event("booked")["spans"] = {CAMERA: [10, 200], WORKER: [10, 330], "alpha": [300, 330]}
-    draft.postpone(320, 100)
-    draft.fault(250, "isolate", "beta", 20, nodes=["beta"])
-    blame(draft, 420, "beta", "delivery_held_up")
-    draft.passes()

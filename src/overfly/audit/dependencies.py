@@ -67,7 +67,7 @@ class Dependencies:
             # A partition harms the stations on both of its sides, and so does a station that is slow to answer.
             kinds = self._booked, self._held, self._served
             spans = [span for kind in kinds for station in self._audit.stations for span in kind[station]]
-        if (outage.kind in STOPS or outage.kind == "isolate" or upsets_ground) and self._overlap(
+        if (outage.kind in STOPS or upsets_ground) and self._overlap(
             self._served[node], from_s, min(self._back_s(outage), by_s)
         ):
             return True

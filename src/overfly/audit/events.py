@@ -111,8 +111,6 @@ class Failure(Logged):
     store: str | None = None
     by: str | None = None
     """The satellite whose room was taken, and the job whose data took that room or a link's time."""
-    reported_s: float | None = None
-    """When that satellite had last told ground control what it held."""
     revision: int | None = None
     commanded: str | None = None
     """If a slow contact has held up a command, these name its plan and the node that it was for."""

@@ -19,26 +19,14 @@ LINK_TAKEN = "link_taken"
 
 
 def room_objection(audit: Audit, log: JobLog, failure: Failure) -> str | None:
-    """Return why no other job's data was in room that this job had booked, or None if some was.
-
-    Ground control acts on the store's last report, and the data may have gone while that was on its way.
-    """
-    objection, reported_s = _room_objection_at(audit, log, failure, failure.t), failure.reported_s
-    if objection and reported_s is not None and reported_s < failure.t:
-        return _room_objection_at(audit, log, failure, reported_s) and objection
-    return objection
-
-
-def _room_objection_at(audit: Audit, log: JobLog, failure: Failure, at_s: float) -> str | None:
+    """Return why no other job's data was in room that this job had booked, or None if some was."""
     store, other = failure.store or "", audit.job_logs.get(failure.by or "")
     plans = [plan for plan in log.all(Booked) if plan.t <= failure.t]
     if not plans or store not in plans[-1].nodes or store not in audit.fleet.index:
         return "names no store that the job had booked"
-    if all(plan.t > at_s for plan in plans if plan.revision == plans[-1].revision):
-        return "names a report from before the job had booked the store"
-    if other is None or other.key == log.key or not Dependencies(audit, other).held(store, at_s):
+    if other is None or other.key == log.key or not Dependencies(audit, other).held(store, failure.t):
         return "names no other job that had data in that store"
-    if audit.room.wanted_mb(store, at_s) <= audit.hardware(store, at_s).storage_mb:
+    if audit.room.wanted_mb(store, failure.t) <= audit.hardware(store, failure.t).storage_mb:
         return "names a store that had room for all that it held or was booked for"
     return None
 

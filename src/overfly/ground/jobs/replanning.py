@@ -279,11 +279,8 @@ class Replanner:
         words = [word for word in self._reviews.rooms_taken.values() if word.revision == live.plan.revision]
         self._reviews.rooms_taken, blamed = {}, set[str]()
         for word in words:
-            reported_s = round(max(0.0, self._state.stores.reported_s(word.store)), 3)
             for by, about in word.takers.items():
-                self._setbacks.log(
-                    "room_taken", about, live, {"reported_s": reported_s}, store=word.store, by=by
-                )
+                self._setbacks.log("room_taken", about, live, store=word.store, by=by)
                 blamed.update(about)
         by_s = max(record.due_s - live.unseen_s, live.plan.delivery_s)
         terms = Terms(live.plan, by_s, full_s={word.store: word.from_s for word in words})

@@ -9,7 +9,7 @@ Nobody is blamed for mere lateness. The node at which a step or a contact was sl
 While a piece may be either late or lost, `suspects.py` decides.
 """
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Sequence
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.job_estimate import JobEstimate
@@ -51,24 +51,16 @@ class Setbacks:
         self._frozen_s, self._woke_s = self._state.frozen_s, 0.0
         self._down_since_s: float | None = None
 
-    def log(
-        self,
-        kind: SetbackKind,
-        about: Collection[str],
-        live: LiveJob,
-        evidence: Mapping[str, object] = {},
-        /,
-        **fields: object,
-    ) -> None:
+    def log(self, kind: SetbackKind, about: Collection[str], live: LiveJob, **fields: object) -> None:
         """Log that the nodes in `about` have set the job back.
 
-        An identical entry is logged only once per plan revision, whatever its `evidence`.
+        An identical entry is logged only once per plan revision.
         """
         entry = live.plan.revision, kind, frozenset(map(str, fields.values() or about))
         self.suspects.forget(about)
         if entry not in self._logged:
             self._logged.add(entry)
-            self._actions.append(LogFailure(kind, sorted(about), {**fields, **evidence}))
+            self._actions.append(LogFailure(kind, sorted(about), fields))
             self._state.notes.blame(about)
             nodes = ", ".join(sorted(about)) or "no known node"
             self.latest = f"{kind} about {nodes}, logged by {self._state.site} at {self._state.now_s:.0f} s"

@@ -1,5 +1,6 @@
 """A satellite without crosslinks hears of a large move before it begins."""
 
+from itertools import permutations
 from pathlib import Path
 
 import pytest
@@ -67,3 +68,49 @@ def test_a_move_whose_time_is_fixed_is_not_put_off(tmp_path: Path) -> None:
     flight.hand_in(7, 1000, 90)
     flight.run(HOUR_S)
     assert (flight.almanac.latest, flight.degrees(7, 999, 1000)) == (2, [0, 90])
+
+
+@pytest.mark.parametrize("is_denied_afterwards", [False, True])
+def test_a_new_leader_does_not_put_off_a_move_that_its_satellite_has_heard_of(
+    tmp_path: Path, is_denied_afterwards: bool
+) -> None:
+    flight = Flight(tmp_path, "no-crosslinks")
+    satellites, contacts = flight.world.fleet.satellites, flight.world.contacts
+    now_s = flight.now_s
+    early, late, passes = next(
+        (early, late, passes)
+        for early, late in permutations(satellites, 2)
+        for awaited in contacts.of(late.name, now_s, 12 * HOUR_S)[:1]
+        if (passes := contacts.of(early.name, now_s, awaited.end_s + 60))
+        and now_s + 900 < passes[-1].end_s < awaited.end_s - 1500
+    )
+    moved = [replace(one, mean_anomaly_deg=one.mean_anomaly_deg + 90) for one in (early, late)]
+    asked = service(flight).change_orbits(FleetVersion.of(0, 0, 0, moved), may_wait=True)
+    assert answer(flight, asked).code == 201
+    flight.run(passes[-1].end_s + 60 - flight.now_s)
+    moved_s = flight.almanac.last_from_s
+    assert flight.all("fleet_heard", node=early.name)
+    for station in flight.world.fleet.stations if is_denied_afterwards else ():
+        denied = denial(flight, early.name, station.name, now_s, flight.now_s + 60 - now_s)
+        assert answer(flight, service(flight).deny(denied)).code == 201
+    flight.restart()
+    assert flight.now_s + 600 < moved_s
+    flight.run(moved_s - flight.now_s)
+    assert (flight.almanac.latest, flight.almanac.last_from_s) == (2, moved_s)
+
+
+def test_a_move_is_put_off_though_a_much_later_orbit_has_a_fixed_time(tmp_path: Path) -> None:
+    flight = Flight(tmp_path, "no-crosslinks")
+    now_s, contacts, fleet = flight.now_s, flight.world.contacts, flight.world.fleet
+    name = next(one.name for one in fleet.satellites if not contacts.of(one.name, now_s, now_s + 900))
+    number, fixed_s = fleet.index[name], 20 * HOUR_S
+    asked_s = flight.hand_in(number, 0, 90, may_wait=True).from_s
+    flight.hand_in(number, fixed_s, 91)
+    for station in fleet.stations:
+        denied = denial(flight, name, station.name, now_s, asked_s - now_s)
+        assert answer(flight, service(flight).deny(denied)).code == 201
+    flight.run(4 * HOUR_S)
+    assert flight.degrees(number, asked_s, flight.now_s, fixed_s - 1, fixed_s) == [0, 90, 90, 91]
+    assert flight.degrees(number, flight.all("fleet_heard", node=name)[-1]["t"]) == [0]
+    plan = flight.ground_control.state.contacts
+    assert_legal(plan, Orbits(plan.fleet, plan.almanac.versions), asked_s)

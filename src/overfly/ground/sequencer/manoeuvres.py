@@ -4,7 +4,8 @@ A satellite without crosslinks can be reached only on the passes that it knows o
 none of those is left. So such a move waits for the satellite's next pass, unless the operator has fixed its time.
 
 If that pass is lost later, the move is *put off*. One version takes it back, and revives the passes that it had ended.
-The next gives it again, from the end of the first of those.
+The next gives it again, from the end of the first of those. A satellite that has heard flies the move whatever ground
+control decides later. So a move stays if its satellite may have heard, though this leader has no confirmation.
 """
 
 import math
@@ -53,9 +54,10 @@ async def put_off(
 ) -> Outlook | None:
     """Return the outlook with a later start for each move of which word can no longer come in time, if there is any."""
     pending = list(that_may_wait(outlook.almanac.versions, soonest_s))
-    names = {name for version in pending for name in version.later} & (
-        state.behind.keys() - state.fleet.retired.keys()
-    )
+    behind = state.behind.keys() - state.fleet.retired.keys()
+    unconfirmed = [(name, version) for version in pending for name in version.later if name in behind]
+    names = {name for name, _ in unconfirmed}
+    names -= {name for name, version in unconfirmed if _may_have_heard(state, name, version)}
     timelines = outlook.timelines(
         soonest_s, names.difference(outlook.waiting.satellites if outlook.waiting else ())
     )
@@ -67,10 +69,8 @@ async def put_off(
     )
     if not await preparation.is_done_soon(taken_back.almanac):
         return None
-    plan, again = state.contacts.following(taken_back.almanac), dict(untold)
-    for name, own in untold.items():
-        if (told_s := _end_of_next_pass_s(state, plan, name)) > own[-1].from_s:
-            again[name] = *fixed[name], replace(own[-1], from_s=told_s)
+    plan = state.contacts.following(taken_back.almanac)
+    again = {name: _delayed(own, _end_of_next_pass_s(state, plan, name)) for name, own in untold.items()}
     return None if again == untold else taken_back.preceded_by(_version(state, taken_back, again, soonest_s))
 
 
@@ -82,8 +82,26 @@ def _version(
 
 
 def _is_pending(segment: Segment, timeline: Timeline) -> bool:
-    """An orbit cannot be put off once it has begun, or past one whose time is fixed."""
-    return segment != timeline[0] and all(one.may_wait for one in timeline if one.from_s >= segment.from_s)
+    """An orbit cannot be put off once it has begun."""
+    return segment != timeline[0] and segment.may_wait
+
+
+def _delayed(timeline: Timeline, told_s: float) -> Timeline:
+    """Return a timeline whose orbits wait until `told_s`, but for those that would pass one whose time is fixed."""
+    due = [one for one in timeline if one.from_s <= told_s]
+    if not due or due[-1].from_s == told_s or not _is_pending(due[-1], timeline):
+        return timeline
+    kept = max(place for place, one in enumerate(due, 1) if not _is_pending(one, timeline))
+    return *due[:kept], replace(due[-1], from_s=told_s), *timeline[len(due) :]
+
+
+def _may_have_heard(state: FleetKeeper, satellite: str, version: FleetVersion) -> bool:
+    """Return whether a satellite has had a pass since a version was made that it has not confirmed to this leader."""
+    plan = state.contacts
+    passes = ((satellite, c.peer, c.start_s, c.end_s) for c in plan.of(satellite, version.at_s, state.now_s))
+    return state.behind[satellite] < version.number and any(
+        plan.added_in(*its) < version.number and not state.denied.forestall(*its) for its in passes
+    )
 
 
 def _is_untold(state: FleetKeeper, satellite: str, timeline: Timeline) -> bool:

@@ -9,7 +9,7 @@
 **Fix.** The sight of an ordered mosaic has its view and its size. The later job takes that capture again, masks and rectifies it, and so finds where the mosaic had data.
 Any other look without a margin, such as an earlier release's, surely saw what lay four pixels from cloud, and surely missed what lay under it. A pixel in between is compared both ways, and has data only if the verdicts agree.
 
-Haze darkens no band, and adds to red at most twice what it adds to the haze index. Where so much red explains a difference between two scenes, there is no data.
+Where haze explains a difference between two scenes, there is no data. The first rule for that [hid real clearings](a-grey-clearing-was-taken-for-haze.md).
 
 **Not taken.** Cutting mosaics by the rule of `change` would take ground out of every mosaic. Noting each step's size in the product would change every mosaic's checksum.
 

@@ -33,6 +33,7 @@ from tests.imaging.test_imagery import CLOUD, DAY_S, FELLED, FOREST, gains_among
 NOON_S = 11 * 3600
 GROUND = 9.9, 0.9, 10.4, 1.3
 SIDE = 400
+DARK_FOREST = 300, 500, 250, 2400
 PLACE = Affine((GROUND[2] - GROUND[0]) / SIDE, 0, GROUND[0], 0, (GROUND[1] - GROUND[3]) / SIDE, GROUND[3])
 
 
@@ -424,6 +425,27 @@ def test_thin_haze_hides_no_felling(tmp_path: Path, opacities: tuple[float, floa
     )
     fleet = fleet_with(tmp_path, on_2026_05_01=first, on_2026_06_01=second)
     assert marks(ordered(fleet, box(10, 1, 10.15, 1.15), Terms(), NOON_S, random.Random(0))[0]).all()
+
+
+def two_periods(folder: Path, before: tuple[int, ...], after: tuple[int, ...]) -> list[Raster]:
+    """Return the results of a standing order over ground that has turned from one colour to another."""
+    first, second = (coloured(np.ones((SIDE, SIDE), bool), colour) for colour in (before, after))
+    fleet, tiles = fleet_with(folder, on_2026_05_01=first, on_2026_06_01=second), box(10, 1, 10.1, 1.1)
+    draw, series = random.Random(0), list[JobHistory]()
+    return [ordered(fleet, tiles, Terms(), NOON_S + day * DAY_S, draw, series)[0] for day in range(2)]
+
+
+@pytest.mark.parametrize("is_loss", [True, False])
+@pytest.mark.parametrize(
+    "grey",
+    [(1300, 1250, 1150, 2500), (800, 850, 750, 2400), (1400, 1250, 1100, 3000), (900, 1100, 900, 3400)],
+)
+def test_a_change_between_forest_and_grey_ground_is_marked_once(
+    tmp_path: Path, grey: tuple[int, ...], is_loss: bool
+) -> None:
+    first, second = two_periods(tmp_path, *((DARK_FOREST, grey) if is_loss else (grey, DARK_FOREST)))
+    assert marks(first).all()
+    assert second.has_data.all() and not marks(second).any()
 
 
 @pytest.mark.parametrize("is_triggered", [True, False])

@@ -56,7 +56,7 @@ def without_clouds(raster: Raster) -> Words:
 
 
 @njit(cache=True)
-def haze_index(word: int) -> int:
+def _haze(word: int) -> int:
     return int(band(word, 2) - (band(word, 0) >> 1))
 
 
@@ -65,7 +65,7 @@ def _haze_limit(scene: Words) -> int:
     flat, counts, land = scene.ravel(), np.zeros(384, np.int32), 0
     for i in range(0, len(flat), len(flat) // _SAMPLES | 1):
         if band(flat[i], 3) > WATER_INFRARED:
-            counts[haze_index(flat[i]) + 128] += 1
+            counts[_haze(flat[i]) + 128] += 1
             land += 1
     clearer = 0
     for haze in range(-128, MOST_HAZE - HAZE_MARGIN):
@@ -82,7 +82,7 @@ def _find(scene: Words) -> NDArray[np.bool_]:
     for i in range(len(flat)):
         word = flat[i]
         blue = band(word, 2)
-        is_hazy = (blue >= DARKEST_BLUE) & (haze_index(word) > limit)
+        is_hazy = (blue >= DARKEST_BLUE) & (_haze(word) > limit)
         cloud[i] = (band(word, 3) > WATER_INFRARED) & (is_hazy | (blue > BRIGHTEST_GROUND_BLUE))
     return cloud.reshape(scene.shape)
 

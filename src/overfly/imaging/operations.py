@@ -365,6 +365,7 @@ def _overlap(one: slice, other: slice) -> slice:
 
 @njit(cache=True)
 def _compare(before: Words, after: Words, has_haze: bool) -> Words:
+    """Return the picture of `change`, with a hole where noise or haze may explain a difference."""
     height, width = after.shape
     out = np.zeros(after.shape, np.uint32)
     for row in range(height):

@@ -7,9 +7,8 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
-from overfly.imaging.clouds import haze_index
-from overfly.imaging.packed import band, pixel
-from overfly.imaging.raster import Words, as_pixels
+from overfly.imaging.packed import band
+from overfly.imaging.raster import FULL_REFLECTANCE, Words, as_pixels
 
 CHANGE_THRESHOLD = 32
 """The least change of the vegetation index that is marked, in 256ths."""
@@ -17,6 +16,8 @@ _LEAST_BLURRED = CHANGE_THRESHOLD * 3 // 4
 """What must be left of a change after blurring, which weakens the edge of a real one. See `journal/change.md`."""
 _NOISE = 2
 """By how many counts rounding and the light in a shadow may shift a band. That matters only on dark ground."""
+_DIMMEST_CLOUD = FULL_REFLECTANCE // 2
+"""Haze that was thick enough to hide the ground would have at least so many counts in each band."""
 _BLOCK = 512
 """Blurring takes much memory, so it goes over about so many rows and columns at a time."""
 
@@ -43,15 +44,19 @@ def _at_most(word: int, way: int) -> int:
 
 @njit(cache=True)
 def may_be_haze(greener: int, paler: int) -> bool:
-    """Return whether haze over the pixel with less `vegetation` may be all that takes it past the threshold.
+    """Return whether the pixel with less `vegetation` looks, in every band, like the other one under haze.
 
-    Haze is white or bluish, so it darkens no band, and adds to red at most twice what it adds to the haze index.
+    Haze takes each band the same share of the way to the white of a cloud, and red tells that share.
+    Bluish haze adds more to green and blue, but none adds more to near infrared than to red.
     """
-    excess = haze_index(paler) - haze_index(greener)
-    if excess <= _NOISE or band(paler, 3) < band(greener, 3) - _NOISE:
-        return False
-    unveiled = pixel(max(band(paler, 0) - 2 * excess, 0), 0, 0, band(paler, 3))
-    return vegetation(greener) - vegetation(unveiled) < CHANGE_THRESHOLD
+    red = band(greener, 0)
+    added = band(paler, 0) - red
+    share = added / max(_DIMMEST_CLOUD - red, 1)
+    for number in range(1, 4):
+        clear = band(greener, number)
+        if band(paler, number) - clear < min(share * (_DIMMEST_CLOUD - clear), added) - _NOISE:
+            return False
+    return bool(band(paler, 3) - band(greener, 3) <= added + _NOISE)
 
 
 def unresolved(

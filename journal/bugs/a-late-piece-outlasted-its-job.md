@@ -11,3 +11,5 @@
 **Test.** `test_a_slow_piece_goes_when_its_job_ends`.
 
 **Cost.** None.
+
+**What is left.** On real processes, two stations still had such a piece afterwards. That was not traced. A station that has reported nothing of a job may never be told of its end.

@@ -108,6 +108,11 @@
 
 | | |
 |---|---|
+| [a grey clearing was taken for haze, and never marked](a-grey-clearing-was-taken-for-haze.md) | |
+| [a piece that was written late outlasted its job](a-late-piece-outlasted-its-job.md) | |
+| [a later orbit kept a move from being put off](a-later-orbit-kept-a-move-from-being-put-off.md) | |
+| [a new leader put off a move that its satellite had heard of](a-new-leader-put-off-a-move-that-was-heard.md) | |
+| [a request that came twice took a second turn on a line](a-repeated-request-took-a-second-turn.md) | |
 | [a plan that broke while no site led named no site](a-break-without-a-leader-named-no-site.md) | |
 | [a closed line lost its corridor](a-closed-line-lost-its-corridor.md) | |
 | [an outage that was in doubt named untouched jobs](a-doubtful-outage-named-jobs.md) | |

@@ -20,3 +20,5 @@ Old disks are still found at the start, because no plain station vouches for the
 **Cost.** `state.json` has a hash for each thing that is endorsed. A piece or mark that only an unreadable or absent disk has at the change no longer
 counts. If most sites of a cluster are rolled back in the very stop that replaces the token, no satellite, and no minority of the plain stations
 against one that vouches, can show that.
+
+**Undone in part.** Starting sites waited only if most plain stations doubted their records. Independent testing of that fix (model-run) then had sites on old disks serve a revoked token, since one of two stations had been down. One doubter now holds them. A station that forges a mark with the old token looks just the same, so it can hold that one start too.

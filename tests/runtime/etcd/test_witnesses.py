@@ -175,8 +175,8 @@ def test_a_mark_that_cannot_be_verified_shows_that_the_fleet_has_served(tmp_path
     assert witnesses.expect_a_mark and not witnesses.have_vouched
 
 
-@pytest.mark.parametrize(("revisions", "may_start"), [((60, 60, 99), True), ((60, 99, 99), False)])
-def test_marks_under_a_replaced_key_keep_sites_waiting_only_if_most_stations_have_them(
+@pytest.mark.parametrize(("revisions", "may_start"), [((60, 60, 60), True), ((60, 60, 99), False)])
+def test_marks_under_a_replaced_key_keep_sites_waiting_if_any_station_has_a_later_one(
     tmp_path: Path, revisions: tuple[int, ...], may_start: bool
 ) -> None:
     async def call(station: str) -> Streams:

@@ -15,7 +15,7 @@ serve have left it one.
 The key follows from the first token. When that is replaced on one machine, the marks from before are endorsed: see
 `launch/endorsing.py`. A site of a cluster knows the key under which it last served, but so does whoever has the old
 token. So a mark under that key vouches for records that have it, and proves nothing against those that do not. Such
-records are only *doubted*: starting sites wait if most plain stations doubt them, or none vouches for them.
+records are only *doubted*: starting sites wait if any plain station doubts them, or none vouches for them.
 """
 
 import asyncio
@@ -203,8 +203,7 @@ class Witnesses:
     @property
     def have_vouched(self) -> bool:
         """Whether a plain station has shown a genuine mark since this site started, or the fleet has none."""
-        do_most_doubt = 2 * len(self._doubters & self.plain) > len(self.plain)
-        return (self._has_seen_a_mark and not do_most_doubt) or not self.plain
+        return (self._has_seen_a_mark and not self.have_doubts) or not self.plain
 
     @property
     def have_doubts(self) -> bool:

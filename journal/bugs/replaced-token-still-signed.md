@@ -14,7 +14,7 @@ its next start.
 stop the sites. Such a mark now counts only if the site's records have it, or a site's own disk shows it. It can so vouch for records, but prove no loss.
 Old disks are still found at the start, because no plain station vouches for them, or most doubt them.
 
-**Tests.** `tests/runtime/test_new_token.py`, `test_marks_under_a_replaced_key_keep_sites_waiting_only_if_most_stations_have_them`, and
+**Tests.** `tests/runtime/test_new_token.py`, `test_marks_under_a_replaced_key_keep_sites_waiting_if_any_station_has_a_later_one`, and
 `test_a_new_first_token_hides_no_old_disks_and_keeps_no_sound_ones_waiting`.
 
 **Cost.** `state.json` has a hash for each thing that is endorsed. A piece or mark that only an unreadable or absent disk has at the change no longer

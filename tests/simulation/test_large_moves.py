@@ -11,7 +11,7 @@ from overfly.model.almanac import FleetVersion
 from tests.contacts.test_mending import assert_legal
 from tests.new_orbits import Shift
 from tests.simulation.stage import Stage, chain
-from tests.simulation.test_outages import answer, service
+from tests.simulation.test_outages import answer, service, take_out
 from tests.simulation.test_passes import _without_crosslinks  # noqa: F401
 from tests.simulation.test_schedules import denial
 from tests.simulation.test_timelines import Flight
@@ -114,3 +114,25 @@ def test_a_move_is_put_off_though_a_much_later_orbit_has_a_fixed_time(tmp_path: 
     assert flight.degrees(number, flight.all("fleet_heard", node=name)[-1]["t"]) == [0]
     plan = flight.ground_control.state.contacts
     assert_legal(plan, Orbits(plan.fleet, plan.almanac.versions), asked_s)
+
+
+@pytest.mark.parametrize("is_announced_first", [True, False])
+@pytest.mark.parametrize("end", ["station", "satellite"])
+def test_a_large_move_is_not_timed_by_a_pass_in_an_announced_outage(
+    tmp_path: Path, end: str, is_announced_first: bool
+) -> None:
+    flight = Flight(tmp_path, "no-crosslinks")
+    now_s, contacts, fleet = flight.now_s, flight.world.contacts, flight.world.fleet
+    name = next(one.name for one in fleet.satellites if not contacts.of(one.name, now_s, now_s + 900))
+    lost = contacts.of(name, now_s, 12 * HOUR_S)[0]
+    if not is_announced_first:
+        assert flight.hand_in(fleet.index[name], 0, 90, may_wait=True).from_s < lost.end_s + 60
+    take_out(
+        flight, lost.peer if end == "station" else name, lost.start_s - 60, lost.end_s - lost.start_s + 120
+    )
+    if is_announced_first:
+        flight.hand_in(fleet.index[name], 0, 90, may_wait=True)
+    flight.run(8 * HOUR_S)
+    heard = flight.all("fleet_heard", node=name)
+    assert heard and lost.end_s < heard[-1]["t"] <= flight.almanac.last_from_s
+    assert flight.degrees(fleet.index[name], heard[-1]["t"], flight.now_s) == [0, 90]

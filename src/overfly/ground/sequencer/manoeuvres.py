@@ -128,5 +128,6 @@ def _passes(state: FleetKeeper, plan: ContactPlan, satellite: str, until_s: floa
     avoid, known = state.to_avoid(), state.behind.get(satellite, math.inf)
     for one in plan.of(satellite, state.now_s, until_s):
         its = satellite, one.peer, one.start_s, one.end_s
-        if one.peer not in avoid and not state.denied.cover(*its) and plan.added_in(*its) <= known:
+        is_out = one.peer in avoid or {satellite, one.peer} & state.outages.during(one.start_s, one.end_s)
+        if not is_out and not state.denied.cover(*its) and plan.added_in(*its) <= known:
             yield one

@@ -89,6 +89,15 @@ def test_a_page_that_gets_no_changes_is_not_called_live(site: Site) -> None:
     assert "live" not in pill.json_value()
 
 
+def test_a_page_shows_no_time_until_its_site_knows_it(site: Site) -> None:
+    site.answers["fleet"] = FLEET | {"clock": None, "retired": None}
+    del site.answers["fleet/clock"]
+    site.open()
+    site.page.get_by_text("time unknown").wait_for()
+    site.answers["fleet/clock"] = CLOCK
+    site.page.get_by_text("2027-01-04 01:00").wait_for()
+
+
 def test_jobs_that_cannot_be_read_are_not_said_to_be_none(site: Site) -> None:
     del site.answers["jobs"]
     site.open()

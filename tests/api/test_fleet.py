@@ -3,13 +3,14 @@
 import asyncio
 import json
 from collections.abc import Callable
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from fastapi import Response
 
 from overfly.api.fleet import fleet_routes
 from overfly.api.right_clock import BY_LINK, with_right_clock
+from overfly.model.principal import FIRST_OPERATOR
 from tests.simulation.test_clocks import Skewed, stage
 
 __all__ = ["stage"]
@@ -39,6 +40,27 @@ def test_a_site_whose_clock_has_just_stepped_ahead_does_not_tell_that_time(
 
 
 @pytest.mark.parametrize("ahead_s", [12 * 3600, -100])
+def test_a_site_with_a_wrong_clock_describes_the_fleet_without_what_goes_by_that_clock(
+    stage: Skewed, monkeypatch: pytest.MonkeyPatch, ahead_s: float
+) -> None:
+    def described() -> dict:
+        request = Mock(scope={"holder": FIRST_OPERATOR})
+        return json.loads(asyncio.run(route(stage, site, "/v1/fleet")(request)).body)
+
+    monkeypatch.setattr(asyncio, "sleep", AsyncMock(side_effect=stage.run))
+    site = next(site for site in stage.world.fleet.sites if site != stage.leader())
+    right = described()
+    assert right["clock"]["now_s"] == pytest.approx(stage.now_s)
+    stage.clocks.ahead_s[site] = ahead_s
+    stage.run(0 if ahead_s > 0 else 30)
+    wrong = described()
+    assert (wrong["clock"], wrong["retired"], wrong["stations"]) == (None, [], right["stations"])
+    fleet = stage.world.machines[site].core.fleet
+    monkeypatch.setitem(fleet.retired, fleet.names[0], stage.now_s + ahead_s / 2)
+    assert described()["retired"] is None
+
+
+@pytest.mark.parametrize("ahead_s", [12 * 3600, -100])
 def test_a_site_with_a_wrong_clock_dates_no_backup_change_or_link(
     stage: Skewed, monkeypatch: pytest.MonkeyPatch, ahead_s: float
 ) -> None:
@@ -51,10 +73,8 @@ def test_a_site_with_a_wrong_clock_dates_no_backup_change_or_link(
 
     def codes() -> set[int]:
         changes = "POST /v1/tokens", "DELETE /v1/tokens/ada", "PUT /v1/expiry", "DELETE /v1/jobs/k/product"
-        dated = map(
-            code_of,
-            ("GET /v1/backup", "GET /v1/outages", "GET /v1/expiry", "POST /v1/jobs/k/links", *changes),
-        )
+        reads = "GET /v1/backup", "GET /v1/outages", "GET /v1/expiry", "GET /v1/fleet/doubts"
+        dated = map(code_of, (*reads, "POST /v1/jobs/k/links", *changes))
         return {*dated, code_of("GET /v1/jobs/k/product", **{BY_LINK: True})}
 
     monkeypatch.setattr(asyncio, "sleep", AsyncMock(side_effect=stage.run))

@@ -12,7 +12,7 @@ from starlette.exceptions import HTTPException
 from overfly.aio.bridge import awaited
 from overfly.api.access import OBSERVERS_TOO, holder_of
 from overfly.api.replies import as_json, respond, respond_with_json
-from overfly.api.right_clock import refusal_for_clock
+from overfly.api.right_clock import comes_to_know_the_time, refusal_for_clock
 from overfly.contacts.plan import ContactPlan, ContactTable
 from overfly.ground.site import SiteCore
 from overfly.model.codec import decode_json
@@ -47,7 +47,12 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
 
     @routes.get("")
     async def describe(request: Request) -> Response:
-        """List the fleet's nodes, in the order by which the other calls number them. Any token may call this."""
+        """List the fleet's nodes, in the order by which the other calls number them. Any token may call this.
+
+        A site that does not know the time gives null for `clock`, and for `retired` if that depends on the time.
+        """
+        knows_the_time = await comes_to_know_the_time(site.membership)
+        retired = [node for node in fleet.retired if fleet.has_retired(node, host.now())]
         satellites = [satellite.name for satellite in fleet.satellites]
         nodes = {
             "name": fleet.name,
@@ -55,14 +60,14 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
             "satellites": satellites,
             "titles": fleet.titles,
             "stations": fleet.stations,
-            "retired": [node for node in fleet.retired if fleet.has_retired(node, host.now())],
+            "retired": retired if knows_the_time or not fleet.retired else None,
             "resolution_m": resolutions_m(fleet),
         }
         lead = site.membership.lead
         here = {
             "site": host.name,
             "role": holder_of(request).role,
-            "clock": clock(),
+            "clock": clock() if knows_the_time else None,
             "interval_s": INTERVAL_S,
             "is_led": site.serving,
             "unheard_sites": site.membership.unheard(),

@@ -17,17 +17,21 @@ BY_LINK = "by_link"
 """The ASGI scope key which marks a request for a link, whose expiry this host's clock has judged."""
 _IN_DOUBT = "this site's clock is wrong, or too few sites are in touch to show it right; ask another"
 _CLOCK = "/v1/fleet/clock"
-_READS = "/v1/backup", "/v1/outages", "/v1/expiry", "/v1/denials", "/v1/orbits", _CLOCK
+_READS = "/v1/backup", "/v1/outages", "/v1/expiry", "/v1/denials", "/v1/orbits", "/v1/fleet/doubts", _CLOCK
 _CHANGES = tuple(
     f"/v1/{part}" for part in ("tokens", "expiry", "outages", "denials", "orbits", "forecast", "stapi")
 )
 
 
-async def refusal_for_clock(membership: Membership) -> Response | None:
+async def comes_to_know_the_time(membership: Membership) -> bool:
     # A step ahead looks like a pause, until heartbeats have shown how the clocks compare.
     while membership.has_just_woken and not membership.has_wrong_clock:
         await asyncio.sleep(SAMPLE_WALL_S)
-    return None if membership.knows_the_time else as_json(503, {"reason": _IN_DOUBT})
+    return membership.knows_the_time
+
+
+async def refusal_for_clock(membership: Membership) -> Response | None:
+    return None if await comes_to_know_the_time(membership) else as_json(503, {"reason": _IN_DOUBT})
 
 
 def with_right_clock(api: ASGIApp, membership: Membership) -> ASGIApp:

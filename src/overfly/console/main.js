@@ -81,7 +81,8 @@ function route() {
 }
 
 function drawHeader() {
-  $("#clock").textContent = `${dateOf(clock.now()).toISOString().slice(0, 19).replace("T", " ")} UTC · ${clock.speed}×`;
+  const time = `${dateOf(clock.now()).toISOString().slice(0, 19).replace("T", " ")} UTC · ${clock.speed}×`;
+  $("#clock").textContent = clock.toldMs ? time : "time unknown";
   const [worst, down] = [worstOf(Object.values(sources)), sitesDown()];
   const [tone, words] =
     sources.clock.state === "old" ? ["bad", `no answer from ${fleet.site} for ${span(clock.sinceAnswerS())}`]
@@ -191,7 +192,7 @@ function watchFleet() {
 }
 
 clock.epochMs = Date.parse(fleet.epoch);
-clock.set(fleet.clock);
+if (fleet.clock) clock.set(fleet.clock);
 $("#sign-in").hidden = true;
 $("#fleet").textContent = `${fleet.name} · ${inService(fleet.satellites)} satellites · ${inService(fleet.stations.map(({ name }) => name))} stations`;
 $("#home").classList.toggle("analyst", !seesAll);
@@ -210,7 +211,7 @@ sources.fleet.poll(async () => {
   const latest = await get("fleet");
   ({ is_led: isLed, refusing, unheard_sites: unheard } = latest);
   // Nodes are numbered by the roster, so the page begins again when one has joined or retired.
-  if (rosterOf(latest) !== rosterOf(fleet)) location.reload();
+  if (latest.retired && rosterOf(latest) !== rosterOf(fleet)) location.reload();
 });
 sources.clock.poll(async () => clock.set(await get("fleet/clock")));
 sources.job.poll(() => jobPage.refresh(targetS()));

@@ -15,6 +15,8 @@ from overfly.desk import progress
 from overfly.desk.books import area_key, cursor_key
 from overfly.desk.schedules import first_period
 from overfly.ground.network.tickets import always_waiting
+from overfly.ground.records.archive import giving_up
+from overfly.ground.records.schema import HEAD, TAKEN_IN, Head, head_of
 from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.job import UNDER_WAY, ErrorBody, Job
@@ -23,6 +25,7 @@ from overfly.orders.order import Order, StandingOrder
 from overfly.orders.parts import Cut
 from overfly.orders.recipes import Terms, job_over
 from overfly.orders.webhook import Destinations, Webhook
+from overfly.runtime.etcd.state import encode_commit
 from tests.desk.world import EPOCH, World
 
 HOUR_S = 3600
@@ -401,6 +404,57 @@ async def test_an_order_follows_the_jobs_whose_deliveries_a_new_era_has_lost() -
         assert (order.status, order.share_covered) == (status, share) and "restored" in order.reason
     told = {its_id: json.loads(body)["type"] for _, its_id, body in world.posts}
     assert {"order.delivered", "order.partly_delivered", "order.failed"} <= set(told.values())
+
+
+def take_in_products(world: World, sites: str) -> None:
+    era = codec.encode(head_of(world.state.get(HEAD)).era)
+    world.state.apply(encode_commit({}, {TAKEN_IN + site: era for site in sites}, []))
+
+
+@pytest.mark.parametrize("faults", [0, 0.05])
+@played
+async def test_an_order_follows_the_jobs_that_an_accepted_loss_has_forgotten(faults: float) -> None:
+    def statuses() -> list[str]:
+        order = world.books.get(Order, "port")
+        return [it.status for it in (order, *order.parts)]
+
+    world = World()
+    await add_webhooks(world, "ada/own")
+    await place(world, "port", 3)
+    await world.play(3 * HOUR_S)
+    _, second, third = (part.job for part in world.books.get(Order, "port").parts)
+    traces = [replace(world.latest.pop(key).job, owner="", fingerprint="") for key in (second, third)]
+    world.state.apply(encode_commit({}, giving_up(Head(), [1]), []))
+    world.faults = faults
+    take_in_products(world, "ab")
+    await world.play(6 * HOUR_S)
+    assert statuses() == ["delivered"] * 4, "the last site may have their products"
+
+    world.write(traces[0])
+    take_in_products(world, "c")
+    await world.play(24 * HOUR_S)
+    assert statuses() == ["partly_delivered", "delivered", "delivered", "failed"]
+    assert "record was lost" in world.books.get(Order, "port").reason
+
+    world.write(traces[1])  # A disk has come back.
+    await world.play(24 * HOUR_S)
+    assert statuses() == ["delivered"] * 4 and world.books.get(Order, "port").reason is None
+    told = {its_id: json.loads(body)["type"] for _, its_id, body in world.posts}
+    of_order = [kind for kind in told.values() if kind.startswith("order")]
+    assert of_order == ["order.delivered", "order.partly_delivered", "order.delivered"]
+
+
+@played
+async def test_an_order_ends_though_its_job_is_forgotten_before_the_clerk_has_seen_it_end() -> None:
+    world = World()
+    await place(world, "port", 1)
+    while world.books.get(Order, "port").parts[0].status == "waiting":
+        await world.play(10)
+    world.latest.clear()
+    world.state.apply(encode_commit({}, giving_up(Head(), [1]), []))
+    take_in_products(world, "abc")
+    await world.play(3 * HOUR_S)
+    assert world.books.get(Order, "port").status == "failed" and not world.latest
 
 
 def test_the_delay_of_a_period_that_had_begun_counts_from_when_it_was_ordered() -> None:

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from overfly.desk.books import Books
 from overfly.desk.clerk import Clerk
 from overfly.desk.desk import Desk
-from overfly.desk.ground_control import FleetFacts, GroundControl
+from overfly.desk.ground_control import FleetFacts, GroundControl, StationFacts
 from overfly.desk.schedules import first_period
 from overfly.desk.worker import cuts_for
 from overfly.ground.network.tickets import IsWaiting
@@ -37,7 +37,9 @@ TICK_S = 10
 class World:
     """It is also each desk's ground control."""
 
-    fleet = FleetFacts("test", EPOCH, {"mosaic": 10, "change": 45})
+    fleet = FleetFacts(
+        "test", EPOCH, {"mosaic": 10, "change": 45}, tuple(StationFacts(it, True) for it in "abc")
+    )
 
     def __init__(self, seed: int = 0, faults: float = 0) -> None:
         self.draw, self.faults, self.now_s = random.Random(seed), faults, 0
@@ -238,6 +240,9 @@ class _Records:
     def __getattr__(self, read: str) -> Callable[..., Future[Any]]:
         more = ("", 500) if read == "scan" else ()
         return lambda *given: self._call(lambda: getattr(self._world.state, read)(*given, *more))
+
+    def get_many(self, keys: Sequence[str]) -> Future[Any]:
+        return self._call(lambda: [self._world.state.get(key) for key in keys])
 
     def commit(
         self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Sequence[str]

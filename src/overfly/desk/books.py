@@ -36,7 +36,7 @@ from overfly.model import codec
 from overfly.model.backup import DESK
 from overfly.model.codec import Extensible
 from overfly.model.errors import Unavailable
-from overfly.model.identity import Era
+from overfly.model.identity import FIRST_ERA, Era
 from overfly.model.ports import Entry, Records
 from overfly.model.principal import Principal
 from overfly.model.trail import AnyEntry, count_key
@@ -57,6 +57,8 @@ class Duty(Extensible, frozen=True):
     site: str
     cursor: int
     """The orders have taken in every change of a job up to this one."""
+    era: Era = FIRST_ERA
+    """The orders have also taken in which of their jobs this era lacks. No change tells of those."""
 
 
 Kept = Order | StandingOrder | Webhook | Destinations | Duty

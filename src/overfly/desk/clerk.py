@@ -16,6 +16,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from overfly.aio.bridge import awaited
 from overfly.desk import progress
 from overfly.desk.books import Duty
 from overfly.desk.courier import Courier, Post
@@ -24,7 +25,10 @@ from overfly.desk.failures import OnBug, contained
 from overfly.desk.last_looks import still_needed
 from overfly.desk.periods import due_period, open_periods
 from overfly.desk.submitter import Submitter
+from overfly.ground.records.schema import TAKEN_IN
+from overfly.ground.records.strays import are_all_of
 from overfly.model.errors import Unavailable
+from overfly.model.identity import Era
 from overfly.model.job import UNDER_WAY, JobRecord
 from overfly.model.timeouts import SILENT_WALL_S, STUCK_WALL_S
 from overfly.orders.order import Order, StandingOrder
@@ -51,6 +55,8 @@ class Clerk:
         """By owner: how many orders beyond `KEPT_ORDERS` their standing orders needed at the last count."""
         self._stood_still = 0, 0
         """The revision of the duty, and for how many rounds it has had it."""
+        self._found = set[tuple[Era, str]]()
+        """The jobs that a search for forgotten ones has found, so that it goes on where a failure has ended it."""
 
     async def round(self) -> None:
         """Do what is due, if this desk is the clerk or should be. Call it every `SILENT_WALL_S`."""
@@ -99,6 +105,8 @@ class Clerk:
         )
 
     def _start_errands(self, now: datetime) -> None:
+        if (duty := self._books.get(Duty)) and (era := self._books.era) and duty.era != era:
+            self._start("find forgotten jobs", "", partial(self._take_in_forgotten, era))
         for order in self._books.all(Order):
             if progress.is_over(order, now):
                 self._start("give up", order.key, partial(self._give_up, order, now))
@@ -140,6 +148,21 @@ class Clerk:
         for part in order.parts if order.status == "cancelling" else ():
             if part.status in UNDER_WAY:
                 await self._ground.cancel(part.job, order.owner, order.cancelled_by)
+
+    async def _take_in_forgotten(self, era: Era) -> None:
+        """Fail the parts whose jobs a new era lacks, once each product that is left has got a record again."""
+        taken_in = self._books.records.get_many([TAKEN_IN + site for site in self._ground.fleet.sites])
+        if not are_all_of(era, await awaited(taken_in)):
+            return
+        for order in self._books.all(Order):
+            for job in progress.counted_jobs(order):
+                if (era, job) not in self._found and await self._ground.status(job):
+                    self._found.add((era, job))
+            if gone := [job for job in progress.counted_jobs(order) if (era, job) not in self._found]:
+                forget = partial(progress.without_forgotten, jobs=gone, now=await self._ground.now())
+                await self._books.change(Order, order.key, forget)
+        await self._books.change(Duty, "", lambda duty: replace(duty, era=era))
+        self._found.clear()
 
     async def _forget_old_orders(self) -> None:
         """Remove many at a time, since a removal makes every desk read the books anew."""

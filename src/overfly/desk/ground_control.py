@@ -22,10 +22,20 @@ from overfly.model.principal import FIRST_OPERATOR, Principal
 T = TypeVar("T")
 
 
+class StationFacts(msgspec.Struct, frozen=True):
+    name: str
+    control: bool = False
+
+
 class FleetFacts(msgspec.Struct, frozen=True):
     name: str
     epoch: datetime
     resolution_m: dict[str, float]
+    stations: tuple[StationFacts, ...] = ()
+
+    @property
+    def sites(self) -> list[str]:
+        return [station.name for station in self.stations if station.control]
 
     def date_of(self, time_s: float) -> datetime:
         return self.epoch + timedelta(seconds=round(time_s))

@@ -4,6 +4,7 @@
   however many desks submit it, and however often.
 - A part only moves forward, and one that has ended never changes. One that ends without a product has a reason.
 - The exception is a delivered part whose job has lost its delivery in a new era. That part ends again, as its job did.
+  A part whose job that era has forgotten fails, and is delivered after all if a disk with its product comes back.
 - A try can be held up for any time. So it is written down before it begins, and a part with an open try is *in doubt*.
   Such a part ends without a job only once it is given up, and ground control has then refused its key.
 - A part's job is its order's owner's. If somebody else's job has taken the key, the part moves on to another.
@@ -23,6 +24,7 @@ from overfly.orders.recipes import Terms
 
 LONGEST_WAIT = timedelta(days=3)
 """How long a part waits to be admitted, unless its order's terms say."""
+_FORGOTTEN = "its job's record was lost, and no site has its product; order it again under a new key"
 _STAGES = ("waiting", *UNDER_WAY)
 _JOB_KEY = re.compile(r"(.+)\.[0-9a-f]{8}\.[0-9]{1,3}")
 
@@ -85,7 +87,7 @@ def with_jobs(order: Order, records: Sequence[JobRecord], epoch: datetime, now: 
         if (record := latest.get(part.job)) is None:
             return part
         if part.ended:
-            if not _has_lost_delivery(order, part, record):
+            if not (_has_lost_delivery(order, part, record) or _is_found_again(part, record)):
                 return part
         elif record.owner != order.owner:
             return replace(part, job=_job_key(order.key, part.job, number), status="waiting", expected=None)
@@ -106,6 +108,23 @@ def _has_lost_delivery(order: Order, part: Part, record: JobRecord) -> bool:
     """A record that was made from a job's traces has no fingerprint, and may lack its owner."""
     is_its_job = record.owner == order.owner or not record.fingerprint
     return is_its_job and part.status == "delivered" and record.status in ("failed", "cancelled")
+
+
+def _is_found_again(part: Part, record: JobRecord) -> bool:
+    """A record with a fingerprint would be that of a new job under the forgotten key."""
+    return part.reason == _FORGOTTEN and record.status == "delivered" and not record.fingerprint
+
+
+def counted_jobs(order: Order) -> list[str]:
+    """Return the keys of the jobs from which an order has a product, or expects one."""
+    return [part.job for part in order.parts if part.status in (*UNDER_WAY, "delivered")]
+
+
+def without_forgotten(order: Order, jobs: Collection[str], now: datetime) -> Order:
+    """Take in that the records no longer have these of the `counted_jobs`."""
+    gone = set(counted_jobs(order)).intersection(jobs)
+    parts = (replace(it, status="failed", reason=_FORGOTTEN) if it.job in gone else it for it in order.parts)
+    return _with_parts(order, tuple(parts), now)
 
 
 def _sure(part: Part) -> Part:
@@ -207,7 +226,7 @@ def _with_parts(order: Order, parts: tuple[Part, ...], now: datetime) -> Order:
     if not all(part.ended for part in parts):
         return order
     if not missing:
-        return replace(order, status="delivered", ended=now)
+        return replace(order, status="delivered", reason=None, ended=now)
     status: OrderStatus = "partly_delivered" if len(missing) < len(parts) else "failed"
     reason = f"no product for {len(missing)} of {len(parts)} parts; for the first, {missing[0].reason}"
     is_cancelled = order.status in ("cancelling", "cancelled")

@@ -14,7 +14,7 @@ Nothing of a job leaves ground control before the job is in the records, so a st
 """
 
 import hmac
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import islice
 
@@ -28,7 +28,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.identity import FIRST_ERA, Era, JobId
 from overfly.model.job import Delivery
 from overfly.model.messages import Report
-from overfly.model.ports import DAMAGE, PRODUCTS, Disk, SiteHost
+from overfly.model.ports import DAMAGE, PRODUCTS, Disk, Entry, SiteHost
 from overfly.model.receipt import RECEIPTS, receipted
 
 PRODUCTS_PER_READ = 100
@@ -49,8 +49,7 @@ class Strays:
         if job.era >= era or not self._is_seal_of(job.key, report.seal):
             return
         taken_in = await self._host.records.get_many([TAKEN_IN + site for site in self._sites])
-        has_products = all(entry and codec.decode(entry.value, Era) == era for entry in taken_in)
-        if has_products and not self._is_being_submitted(job.key):
+        if are_all_of(era, taken_in) and not self._is_being_submitted(job.key):
             await _write_again(self._host, self._archive, {job: None})
 
     def _is_seal_of(self, key: str, seal: bytes) -> bool:
@@ -76,6 +75,11 @@ async def take_in_products(host: SiteHost, archive: Archive) -> None:
             after = max(products)
     await host.records.commit({}, {TAKEN_IN + host.name: codec.encode(era)})
     host.disk.put(_TAKEN_IN, _TAKEN_IN, codec.encode(era), b"")
+
+
+def are_all_of(era: Era, taken_in: Iterable[Entry | None]) -> bool:
+    """Return whether each site's `TAKEN_IN` entry is of an era, so that no job without a record has a product."""
+    return all(entry and codec.decode(entry.value, Era) == era for entry in taken_in)
 
 
 def _products_after(disk: Disk, bucket: str, after: str) -> dict[str, Delivery]:

@@ -36,6 +36,17 @@ def test_a_bystander_s_overrun_after_the_delivery_excuses_no_setback(draft: Draf
     assert not draft.verdict().ok
 
 
+@pytest.mark.parametrize(("lag_s", "is_excused"), [(2, False), (5000, True)])
+def test_an_overrun_excuses_a_late_client_only_as_far_as_its_lag_goes(
+    draft: Draft, lag_s: float, is_excused: bool
+) -> None:
+    draft.workload.append({"at": 20, "job": {**draft.job, "key": "k"}})
+    draft.call(5020, "submit", 409, key="k", reason="refused: no access in time")
+    assert Rule.CLIENTS in draft.verdict().counts
+    draft.log(5020, SPARE, "failure", kind="overrun", about=[SPARE], jobs=[], lag_s=lag_s)
+    assert (Rule.CLIENTS not in draft.verdict().counts) == is_excused
+
+
 def test_an_overrun_without_a_lag_does_not_excuse_an_hour(draft: Draft) -> None:
     make_late(draft)
     draft.postpone(322, 3600)

@@ -21,6 +21,7 @@ from overfly.runtime.cluster.credentials import HostBundle
 from tests.cluster.fleets import PATIENCE_WALL_S, eventually, family, overfly, survivors, three_site_fleet
 
 NAMES = ("h0", "h1", "h2")
+START_WALL_S = 30
 
 
 def command(*arguments: object, fails: bool = False, source: Path | None = None) -> str:
@@ -130,6 +131,10 @@ class Hosts:
 
     def erase(self, name: str) -> None:
         shutil.rmtree(self.folder / name)
+
+    def soon_s(self) -> int:
+        """Return a mission time by which a command that is started now runs. The check wants no job due earlier."""
+        return round(HostBundle.open(self.bundles).cluster.mission_s(time.time() + START_WALL_S))
 
     def declare(self, kind: str, *names: str) -> None:
         """Note for `check_record` that a fault of this kind has just struck these hosts."""

@@ -100,8 +100,6 @@ def test_a_host_joins_and_a_satellite_retires_under_load(tmp_path: Path) -> None
         paths = (path for name in NAMES for path in (hosts.bundles / "hosts" / name).rglob("*"))
         return {path: path.read_bytes() for path in paths if path.is_file()}
 
-    jobs = [Submission(200 * i, JOB | {"key": f"job-{i}"}) for i in range(8)]
-    write_workload(workload := tmp_path / "jobs.jsonl", jobs)
     second, played = tmp_path / "version-2.toml", tmp_path / "played"
     with hosts_in(tmp_path) as hosts:
         hosts.fleet, _ = changing_fleet(tmp_path)
@@ -113,6 +111,9 @@ def test_a_host_joins_and_a_satellite_retires_under_load(tmp_path: Path) -> None
         assert "cluster add-host" in command("fleet", "change", second, "--data", hosts.bundles, fails=True)
         command("cluster", "add-host", hosts.bundles, f"new={address}", "--fleet", second)
         hosts.start("new")
+        from_s = hosts.soon_s()
+        jobs = [Submission(from_s + 200 * i, JOB | {"key": f"job-{i}"}) for i in range(8)]
+        write_workload(workload := tmp_path / "jobs.jsonl", jobs)
         with (
             overfly("play", hosts.bundles, "--workload", workload, "--out", played) as load,
             hosts.client() as operator,

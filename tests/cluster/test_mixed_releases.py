@@ -1,6 +1,5 @@
 """Hosts whose releases cannot serve together refuse each other, say so, and lose nothing."""
 
-import time
 from pathlib import Path
 
 import pytest
@@ -76,7 +75,7 @@ def test_an_upgrade_under_load_keeps_every_promise(tmp_path: Path) -> None:
         hosts.init(SPEED, source=earlier)
         hosts.start(*NAMES, source=earlier)
         hosts.await_ready()
-        from_s = round(HostBundle.open(hosts.bundles).cluster.mission_s(time.time())) + 30 * SPEED
+        from_s = hosts.soon_s()
         jobs = make_workload(1, 60, 3, max_tiles=2, deadline_s=60_000)
         write_workload(workload, [Submission(from_s + line.at_s, without_change(line.job)) for line in jobs])
         with (

@@ -133,7 +133,7 @@ def test_a_replaced_host_hears_of_new_orbits_and_the_merged_record_has_them(tmp_
         hosts.start("h1")
         hosts.await_serving()
         eventually(lambda: all_have_heard("h1"))
-        write_workload(tmp_path / "jobs.jsonl", [Submission(0, JOB)])
+        write_workload(tmp_path / "jobs.jsonl", [Submission(hosts.soon_s(), JOB)])
         command("play", hosts.bundles, "--workload", tmp_path / "jobs.jsonl", "--out", tmp_path / "played")
         out = hosts.check_record(tmp_path / "played", lost_record)
     assert all(any((tmp_path / name).glob("disks/contacts/*/*_*_*.parcel")) for name in NAMES)

@@ -59,10 +59,9 @@ class Audit:
         self.job_logs = JobLogs(record)
         self.room = Room(record, self.job_logs, self.outages)
         self._jobs: dict[str, Job | None] = {}
-        self.overruns_s: list[float] = []
+        self.overruns = [f for f in record.failures if f.kind == "overrun" and f.lag_s > 0]
         self.overruns_of: defaultdict[str, list[Failure]] = defaultdict(list)
-        for overrun in (f for f in record.failures if f.kind == "overrun" and f.lag_s > 0):
-            self.overruns_s.append(overrun.t)
+        for overrun in self.overruns:
             for node in overrun.about or (overrun.node,):
                 self.overruns_of[node].append(overrun)
         self.ran_out = record.end_s >= run_limit_s(record.workload, record.fleet) - self.tolerance.act_s
@@ -76,8 +75,15 @@ class Audit:
 
     def next_overrun_s(self, from_s: float) -> float:
         """Return when any node first logged an overrun from `from_s` on, or infinity."""
-        first = bisect_left(self.overruns_s, from_s)
-        return self.overruns_s[first] if first < len(self.overruns_s) else math.inf
+        first = self._first_overrun(from_s)
+        return self.overruns[first].t if first < len(self.overruns) else math.inf
+
+    def lags_s(self, from_s: float, until_s: float) -> list[float]:
+        """Return the lags of the overruns that any node logged in this span."""
+        return [f.lag_s for f in self.overruns[self._first_overrun(from_s) : self._first_overrun(until_s)]]
+
+    def _first_overrun(self, from_s: float) -> int:
+        return bisect_left(self.overruns, from_s, key=lambda overrun: overrun.t)
 
     def flag(self, rule: Rule, message: str) -> None:
         self.verdict.flag(rule, message)

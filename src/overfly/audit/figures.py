@@ -144,7 +144,7 @@ class Repairs:
         """`replanned` has the `misses_behind` each job that was planned again."""
         figures: Figures = {
             "faults": len(self._audit.outages.all),
-            "overruns": len(self._audit.overruns_s),
+            "overruns": len(self._audit.overruns),
             "jobs_replanned": len(replanned),
         }
         if not self._misses:

@@ -284,8 +284,13 @@ def test_whoever_joins_a_team_keeps_their_earlier_jobs_and_no_mate_gains_them(tm
     def listed(who: Principal, **query: Any) -> list[str]:
         return [job.key for job in at_desk(stage, site, "list_jobs", Query(**query), who).jobs]
 
+    def repeated(key: str) -> list[int]:
+        return [at_desk(stage, site, "submit", chain(key), who).code for who in (mate, member)]
+
     assert listed(member) == ["ours", "hers"]
+    assert (repeated("hers"), repeated("ours")) == ([409, 200], [200, 200])
     until_archived(stage, 3)
+    assert (repeated("hers"), repeated("ours")) == ([409, 200], [200, 200])
     assert (listed(member), listed(member, owner="ada"), listed(mate)) == (
         ["ours", "hers"],
         ["hers"],

@@ -65,7 +65,7 @@ class Leader:
 
     def _crowded_s(self, request: msg.Admit) -> float:
         """Take in what a try's site has turned away, and return for how long any site has turned its own job away."""
-        mark, now_s = mark_of(request.who.name, request.job.key), self.state.now_s
+        mark, now_s = mark_of(request.who.owner, request.job.key), self.state.now_s
         retry_s = self.state.membership.first_tries.retry_s
         self._turned_away.add(request.turned_away_s, now_s, retry_s)
         if crowded_s := self._turned_away.wait(mark, now_s):
@@ -75,7 +75,7 @@ class Leader:
     async def _admit(self, request: msg.Admit, crowded_s: float) -> Answer:
         answer = await self._ask_owner(request.job.key, Call(request, crowded_s))
         if answer.record or answer.is_refusal:
-            self._turned_away.forget(mark_of(request.who.name, request.job.key))
+            self._turned_away.forget(mark_of(request.who.owner, request.job.key))
         return answer
 
     async def _ask_owner(self, key: str, call: Call) -> Answer:

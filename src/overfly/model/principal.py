@@ -107,11 +107,6 @@ class Principal(Extensible, frozen=True):
         """The names under which things are the caller's own. Whoever has joined a team keeps what they had before."""
         return frozenset((self.owner, self.name))
 
-    @property
-    def as_owner(self) -> "Principal":
-        """The caller as the leader knows them, to which a team is one analyst."""
-        return replace(self, name=self.owner) if self.team else self
-
     def may_see(self, record: Owned) -> bool:
         return self.sees_all or record.owner in self.owners
 

@@ -103,7 +103,7 @@ class JobService:
                 Admit,
                 job,
                 received_s,
-                who.as_owner,
+                who,
                 left=this_try.left,
                 until_s=received_s + wall_s * speed,
                 tried_s=self._membership.first_tries.tried_s(this_try, received_s),
@@ -120,7 +120,7 @@ class JobService:
     async def quote(self, raw: object, who: Principal, wall_s: float = LEADER_WALL_S) -> Quote | Answer:
         """Return the schedule that the job would get, as a dry run. Its key may be in use, and nothing is reserved."""
         received_s, job = self._host.now(), parse_job(raw, self.fleet)
-        answer = await self._calls.ask_leader(wall_s, DryRun, job, received_s, who.as_owner)
+        answer = await self._calls.ask_leader(wall_s, DryRun, job, received_s, who)
         return answer.quote or answer
 
     @answered

@@ -148,7 +148,7 @@ class Admitting:
             times.start_s,
             times.due_s,
             plan.delivery_s,
-            owner=submission.who.name,
+            owner=submission.who.owner,
             submitted_s=submission.submitted_s,
             era=plan.era,
             likely_by_s=self._state.slips.likely_by_s(revision, times.start_s),

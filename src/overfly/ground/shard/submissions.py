@@ -71,7 +71,7 @@ class Submission:
 
 
 def _identity(job: Job, who: Principal) -> tuple[str, str, str]:
-    return job.key, who.name, fingerprint(job)
+    return job.key, who.owner, fingerprint(job)
 
 
 class Submissions:
@@ -125,7 +125,7 @@ class Submissions:
             first_s, submitted_s = min(first_s, own.first_s), min(submitted_s, own.submitted_s)
             shared_until_s = own.shared_until_s
         while earlier := self.open.get(job.key):
-            is_again = (earlier.job, earlier.who.name) == (job, who.name)
+            is_again = (earlier.job, earlier.who.owner) == (job, who.owner)
             first_s = min(first_s, earlier.first_s) if is_again else first_s
             submitted_s = min(submitted_s, earlier.submitted_s) if is_again else submitted_s
             if earlier.decided.done:

@@ -221,7 +221,7 @@ class Admissions:
     async def dry_run(self, job: Job, received_s: float, who: Principal) -> Answer:
         """Answer with what the job would get if it were submitted now."""
         answer = await self._tries.answer(
-            job, received_s, who.name, partial(self._dry_run, job, received_s, who)
+            job, received_s, who.owner, partial(self._dry_run, job, received_s, who)
         )
         await self._writer.check()  # A deposed leader's ledger is out of date.
         return answer

@@ -32,10 +32,10 @@ class _Requests:
         """How many of them are with the planners or on their way there, and not in an analyst's own queue."""
 
     def count(self, who: Principal, more: int) -> None:
-        most, own = math.inf if who.quota is None else PLANNED_AT_ONCE, self.of_sender.pop(who.name, 0)
+        most, own = math.inf if who.quota is None else PLANNED_AT_ONCE, self.of_sender.pop(who.owner, 0)
         self.shared += int(min(own + more, most) - min(own, most))
         if own + more:
-            self.of_sender[who.name] = own + more
+            self.of_sender[who.owner] = own + more
 
 
 class Intake:
@@ -56,7 +56,7 @@ class Intake:
     def place(self, who: Principal, first_s: float, *, is_urgent: bool = False) -> Iterator[None]:
         """Hold a place in the queue, or raise `Busy`. Two rounds of plans always fit, so that no planner is idle."""
         planners, ahead = self._planners, self._urgent if is_urgent else self._all
-        rounds, own = max(2, self._policy.wait_wall_s / planners.turn_wall_s), ahead.of_sender[who.name]
+        rounds, own = max(2, self._policy.wait_wall_s / planners.turn_wall_s), ahead.of_sender[who.owner]
         if who.quota is not None and own >= rounds * self._limits.planned_at_once():
             raise Busy
         room = rounds * planners.at_once * (1 if own else _FIRST_REQUEST)

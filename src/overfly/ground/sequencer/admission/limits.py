@@ -87,7 +87,7 @@ class AnalystLimits:
     async def turn(self, who: Principal, key: str, *, is_urgent: bool) -> AsyncIterator[None]:
         """Wait in the analyst's own queue, and keep a turn in it. An operator has no queue."""
         if who.quota is not None:
-            queue = self._queues.setdefault(who.name, _Queue(self._clock, self.planned_at_once))
+            queue = self._queues.setdefault(who.owner, _Queue(self._clock, self.planned_at_once))
             await queue.enter(is_urgent=is_urgent)
         yield
         if not self._usage.has_plan(key):
@@ -95,13 +95,13 @@ class AnalystLimits:
         if who.quota is not None:
             queue.leave()
             if not queue.running:
-                del self._queues[who.name]
+                del self._queues[who.owner]
 
     async def count(self, who: Principal, job: Job, start_s: float) -> None:
         """Count a job against its analyst's quota, or raise `OverLimit`. If its turn brings no plan, that is undone."""
         if who.quota is not None:
-            await self._check(who.name, who.quota, job, start_s)
-            self._usage.count(who.name, job)
+            await self._check(who.owner, who.quota, job, start_s)
+            self._usage.count(who.owner, job)
 
     async def dry_run(
         self, who: Principal, job: Job, received_s: float, quote: Callable[[float], Awaitable[Answer]]
@@ -112,16 +112,16 @@ class AnalystLimits:
         """
         if who.quota is None:
             return await quote(await self._start_of(job, received_s))
-        if self._open_dry_runs[who.name] >= MAX_DRY_RUNS:
+        if self._open_dry_runs[who.owner] >= MAX_DRY_RUNS:
             raise Busy
-        self._open_dry_runs[who.name] += 1
+        self._open_dry_runs[who.owner] += 1
         try:
             start_s = await self._start_of(job, received_s)
             async with self._dry_runs:
-                await self._check(who.name, who.quota, job, start_s)
+                await self._check(who.owner, who.quota, job, start_s)
                 return await quote(start_s)
         finally:
-            self._open_dry_runs[who.name] -= 1
+            self._open_dry_runs[who.owner] -= 1
 
     def _start_of(self, job: Job, received_s: float) -> Awaitable[float]:
         """Work out a job's start. That may be costly, so it comes after the limits on an analyst's requests."""

@@ -18,6 +18,8 @@ from overfly.model.future import Future, spawn
 from overfly.model.pause import Pause
 from overfly.model.trail import Act, records_of
 from tests.simulation.stage import Stage, chain
+from tests.simulation.test_outages import answer
+from tests.swarm.removing import with_settings
 
 
 @pytest.mark.parametrize("path", ["/v1/backup", "/v1/backup/segments/1"])
@@ -68,3 +70,12 @@ def test_a_snapshot_shows_one_moment_while_admission_is_paused_and_resumed(tmp_p
     looking = spawn(look())
     stage.run(3000)
     assert looking.done and seen == {True, False}
+
+
+def test_a_snapshot_tells_which_ipn_numbers_have_been_given_out(tmp_path: Path) -> None:
+    with with_settings("first_ipn = 100"):
+        stage = Stage(tmp_path, chain())
+        stage.run(300)
+    site = stage.world.machines[stage.leader()].core
+    numbering = answer(stage, spawn(_snapshot(site, ""))).numbering
+    assert (numbering.first, numbering.names) == (100, site.fleet.names)

@@ -30,6 +30,7 @@ from overfly.model.listing import Query
 from overfly.model.outage import PlannedOutage
 from overfly.model.pause import Pause
 from overfly.model.principal import Principal
+from overfly.model.sessions import RUN, Session
 from overfly.model.trail import TrailQuery
 from overfly.runtime.etcd.owner import OWNER, read_owner
 from overfly.workloads.generate import make_workload
@@ -225,6 +226,26 @@ def test_a_token_comes_back_only_if_the_operator_names_it(loss: Loss, restored: 
     with connect(restored.data, loss.tokens["ada"]) as ada:
         assert [job.key for job in ada.jobs()] == ["ada's"]
     assert "may have been revoked since: 'eve'" in restored.said
+
+
+def test_a_session_for_a_port_of_the_original_does_not_open_the_restored_fleet(
+    loss: Loss, restored: Restored
+) -> None:
+    def ports_of(data: Path) -> set[int]:
+        nodes = json.loads((data / "state.json").read_text())["layout"]["ports"].values()
+        return {own["api"] for own in nodes if "api" in own}
+
+    url = json.loads((restored.data / "endpoints.json").read_text())["urls"][0] + "/v1/jobs"
+
+    def answer_to(run: str, port: int) -> httpx.Response:
+        session = Session.of(loss.tokens["ada"].encode(), run, str(port))
+        return httpx.get(url, headers={"Authorization": f"Bearer {session}"}, timeout=PATIENCE_WALL_S)
+
+    own = ports_of(restored.data)
+    run = answer_to("", min(own)).headers[RUN]
+    eventually(lambda: answer_to(run, min(own)).status_code == 200)
+    for port in ports_of(loss.folder / "lost") - own:
+        assert "has left the port" in answer_to(run, port).text
 
 
 def test_the_audit_trail_outlasts_a_restore_and_tells_of_it(restored: Restored) -> None:

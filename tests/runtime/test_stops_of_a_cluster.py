@@ -1,5 +1,7 @@
 """A stop gives no `ipn:` number to a second node, and leaves no contact tables of the earlier world."""
 
+import shutil
+from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from unittest.mock import Mock
@@ -9,7 +11,7 @@ import pytest
 from overfly.model.errors import InputError
 from overfly.model.fleet_file import load_fleet
 from overfly.runtime.cluster import credentials
-from overfly.runtime.cluster.file import Cluster, Host
+from overfly.runtime.cluster.file import Cluster, Host, cluster_text
 from overfly.runtime.cluster.host import HostOptions, host, host_folders, prepare_restored_host
 from overfly.runtime.cluster.placement import place
 from overfly.runtime.shipping.stock import published_plan
@@ -17,11 +19,11 @@ from tests.backup.test_roster import WouldStart
 from tests.fleets import SMALL
 
 
-def write_fleet(path: Path, stations: str, first_ipn: int = 100) -> Path:
+def write_fleet(path: Path, stations: str, first_ipn: int | None = 100) -> Path:
     """The fleet has one more station for each letter of `stations`."""
     more = "".join(f'{{ name = "{name}", lat = 1, lon = 2, antennas = 1 }},' for name in stations)
     text = SMALL.read_text().replace("]\n\n[satellite]", f"{more}]\n\n[satellite]")
-    path.write_text(f"{text}\n[overfly]\nfirst_ipn = {first_ipn}\n")
+    path.write_text(f"{text}\n[overfly]\nfirst_ipn = {first_ipn}\n" if first_ipn else text)
     return path
 
 
@@ -54,6 +56,47 @@ def test_a_node_that_has_joined_keeps_its_number(tmp_path: Path, stations: str, 
             credentials.update(old.folder, file)
     else:
         assert credentials.update(old.folder, file).fleet.ipn_number("a") == old.fleet.ipn_number("a")
+
+
+@pytest.mark.parametrize("is_its_bundle_deleted", [False, True])
+def test_a_joined_nodes_number_stays_used_once_its_host_is_dropped(
+    tmp_path: Path, is_its_bundle_deleted: bool
+) -> None:
+    old, joined = found(tmp_path, "a"), write_fleet(tmp_path / "joined.toml", "ab")
+    bundle = credentials.add_host(old.folder, Host("more", "127.0.0.9"), joined)
+    (old.folder / credentials.CLUSTER).write_text(cluster_text(old.cluster))
+    if is_its_bundle_deleted:
+        shutil.rmtree(bundle)
+    credentials.update(old.folder, None)
+    unused = load_fleet(joined).ipn_number("b") + 1
+    with pytest.raises(InputError, match=f"set `first_ipn` to {unused} or more"):
+        credentials.update(old.folder, write_fleet(tmp_path / "new.toml", "ac"))
+    credentials.update(old.folder, write_fleet(tmp_path / "new.toml", "ac", unused))
+    assert credentials.update(old.folder, None).fleet.settings.first_ipn == unused
+
+
+def test_no_series_of_stops_gives_a_number_to_a_second_node(tmp_path: Path) -> None:
+    bundle, taken = found(tmp_path, "ab"), []
+    owners = {bundle.fleet.ipn_number(node): node for node in bundle.fleet.names}
+    files = (
+        ("b", None),
+        ("b", 100),
+        ("abc", 100),
+        ("c", 200),
+        ("ba", 100),
+        ("a", None),
+        ("a", 200),
+        ("ca", 200),
+    )
+    for stations, first_ipn in files:
+        with suppress(InputError):
+            fleet = credentials.update(
+                bundle.folder, write_fleet(tmp_path / "new.toml", stations, first_ipn)
+            ).fleet
+            taken.append((stations, first_ipn))
+            for node in fleet.names if first_ipn else ():
+                assert owners.setdefault(fleet.ipn_number(node), node) == node
+    assert taken == [("b", None), ("abc", 100), ("c", 200), ("a", None), ("ca", 200)]
 
 
 @pytest.mark.parametrize("stations", ["a", "ab"])

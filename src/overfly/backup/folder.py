@@ -38,6 +38,7 @@ from overfly.model.errors import InputError, OverflyError
 from overfly.model.expiry import Horizon
 from overfly.model.identity import FIRST_ERA, Era
 from overfly.model.job import Delivery, JobRecord
+from overfly.model.numbering import Numbering
 from overfly.model.outage import PlannedOutage
 from overfly.model.pause import Pause
 from overfly.model.trail import AnyEntry, records_of
@@ -99,6 +100,9 @@ class Manifest(Extensible, frozen=True):
     after: Earlier | None = None
     sites: int | None = None
     """How many control sites the fleet had."""
+    numbering: Numbering | None = None
+    ports: tuple[int, ...] = ()
+    """As in `Snapshot.ports`."""
 
 
 def segment_name(number: int) -> str:

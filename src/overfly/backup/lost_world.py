@@ -2,12 +2,15 @@
 
 The first leader can then see whether the restore has changed the fleet file: see `ground/sequencer/stops.py`.
 That decides whether a refit holds. So if no folder tells, the operator has to.
+
+The folder of `overfly up` also tells which ports the lost fleet had, even if they moved after the backup.
 """
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -22,14 +25,22 @@ from overfly.model.file_description import WorldDescription
 from overfly.model.fleet import Fleet
 from overfly.runtime.cluster.host import STATUS
 from overfly.runtime.launch.up import STATE
+from overfly.runtime.layout import Layout
 from overfly.runtime.migrations.descriptions import upgraded_world
 from overfly.runtime.same_world import describe_file, describe_world
+
+T = TypeVar("T")
 
 
 class _Stated(msgspec.Struct, frozen=True):
     world: WorldDescription
     mission_s: float = math.inf
     """Until when the host ran. A fleet of `overfly up` has one world for good."""
+
+
+class _Ports(msgspec.Struct, frozen=True):
+    layout: Layout
+    former_ports: frozenset[int] = frozenset()
 
 
 def lost_world_entry(
@@ -53,11 +64,20 @@ def lost_world_entry(
     return {}
 
 
+def lost_ports(nodes: Iterable[Path]) -> set[int]:
+    """Return the ports at which `overfly up` has served clients from the data folder of these nodes."""
+    return {
+        port for one in _states_of(nodes, _Ports, STATE) for port in one.former_ports | one.layout.api_ports
+    }
+
+
+def _states_of(nodes: Iterable[Path], kind: type[T], *names: str) -> Iterator[T]:
+    for path in sorted({node.parent.parent.parent / name for node in nodes for name in names}):
+        with suppress(OSError, *UNDECODABLE):
+            yield msgspec.json.decode(path.read_bytes(), type=kind)
+
+
 def _world_of(nodes: Iterable[Path], backed_up_s: float) -> WorldDescription | None:
     """Return the last world of these nodes' hosts, if the data folder of any outlasted the backup."""
-    stated = []
-    for path in sorted({node.parent.parent.parent / name for node in nodes for name in (STATUS, STATE)}):
-        with suppress(OSError, *UNDECODABLE):
-            stated.append(msgspec.json.decode(path.read_bytes(), type=_Stated))
-    last = max(stated, key=lambda one: one.mission_s, default=None)
+    last = max(_states_of(nodes, _Stated, STATUS, STATE), key=lambda one: one.mission_s, default=None)
     return last.world if last and last.mission_s >= backed_up_s else None

@@ -34,7 +34,7 @@ from msgspec.structs import replace
 
 from overfly.backup.folder import Backup, new_private_folder
 from overfly.backup.lost_folders import Leftovers
-from overfly.backup.lost_world import lost_world_entry
+from overfly.backup.lost_world import lost_ports, lost_world_entry
 from overfly.backup.roster import give_notice, restored_notice
 from overfly.backup.since import Since
 from overfly.contacts.notices import take_restored
@@ -108,7 +108,8 @@ def restore_fleet(
         _refuse_other_fleets(left, {own})
     with _new_data_folder(data) as draft:
         since = Since(backup, left, fleet, draft)
-        folders = prepare_restored(fleet_path, draft, since.last_s, own)
+        ports = frozenset({*backup.manifest.ports, *lost_ports(left.nodes)})
+        folders = prepare_restored(fleet_path, draft, since.last_s, own, ports)
         sites = {site: folders.node(site) for site in fleet.sites}
         take_restored(
             restored_notice(fleet, since.later.carried().records, since.last_s), folders.contacts, fleet
@@ -182,13 +183,18 @@ def _new_data_folder(data: Path) -> Iterator[Path]:
 
 
 def _check_fleet(backup: Backup, fleet: Fleet, place: Path) -> None:
-    """Raise `InputError` unless `fleet` has the backup's epoch. Its nodes may differ, since no plan is restored."""
+    """Raise `InputError` unless `fleet` has the backup's epoch, and gives none of its `ipn:` numbers out again.
+
+    Its nodes may differ, since no plan is restored.
+    """
     manifest = backup.manifest
     if fleet.epoch != manifest.epoch:
         raise InputError(
             f"{place}: has the epoch {fleet.epoch.isoformat()}, but the backup is of {manifest.fleet!r} with the "
             f"epoch {manifest.epoch.isoformat()}; give that fleet"
         )
+    if manifest.numbering:
+        manifest.numbering.after(fleet, place)
 
 
 def _fill(

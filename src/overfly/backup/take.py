@@ -180,6 +180,8 @@ class _Copier:
             snapshot.horizon,
             self._after,
             snapshot.sites,
+            snapshot.numbering,
+            snapshot.ports,
         )
         files.write_manifest(self._folder, manifest)
 

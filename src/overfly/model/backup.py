@@ -10,6 +10,7 @@ from overfly.model.expiry import Horizon
 from overfly.model.history import JobHistory
 from overfly.model.identity import FIRST_ERA, Era
 from overfly.model.listing import Change
+from overfly.model.numbering import Numbering
 from overfly.model.outage import PlannedOutage
 from overfly.model.pause import Pause
 from overfly.model.principal import Principal
@@ -50,6 +51,9 @@ class Snapshot(Struct, frozen=True):
     """How many control sites the fleet has."""
     trail: dict[str, int] = {}
     """How many entries each topic of the audit trail has had. The entries can be fetched later."""
+    numbering: Numbering | None = None
+    ports: tuple[int, ...] = ()
+    """Those at which `overfly up` has served this fleet's clients. A restored fleet takes no session for them."""
 
 
 class BackupTaken(Struct, frozen=True, forbid_unknown_fields=True):

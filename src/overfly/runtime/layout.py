@@ -49,6 +49,10 @@ class Layout(Extensible, frozen=True, dict=True):
                 by_service.setdefault(service, {})[node] = self.hosts[node], port
         return by_service
 
+    @property
+    def api_ports(self) -> frozenset[int]:
+        return frozenset(port for _, port in self.addresses("api").values())
+
     def urls(self, *, tls: bool = False) -> dict[str, str]:
         scheme = "https" if tls else "http"
         return {site: f"{scheme}://{host}:{port}" for site, (host, port) in self.addresses("api").items()}
@@ -158,7 +162,7 @@ class Deployment(Struct, frozen=True):
     session_key: bytes = b""
     """What tells a client's sessions that a run is of the same fleet. It outlasts each first token."""
     former_ports: frozenset[int] = frozenset()
-    """The ports at which earlier runs of `overfly up` served clients, and this one does not."""
+    """The ports at which earlier runs of `overfly up` served clients, also before a restore, and this one does not."""
     endorsed: frozenset[bytes] = frozenset()
     """As in `MakerKeys`."""
     fleet_id: str = ""
@@ -186,6 +190,11 @@ class Deployment(Struct, frozen=True):
     def tls(self) -> bool:
         """Whether the API and the contacts use TLS."""
         return self.loopback_key is None
+
+    @property
+    def ports_served(self) -> frozenset[int]:
+        """The ports to which clients may have sent sessions for this fleet. Those of a cluster have only TLS."""
+        return frozenset() if self.is_in_cluster else self.former_ports | self.layout.api_ports
 
     @property
     def secret(self) -> bytes:

@@ -5,6 +5,7 @@
     credentials/all-named                            in every bundle, after a restore that has named all it wrote
     token  endpoints.json  hosts/NAME/               in the operator's bundle, which holds those of the hosts
     credentials/ca.key                               there too: the key that lets a further host join
+    ipn-numbers.json                                 there too, with `first_ipn`: the numbers that have been given out
     earlier/N/                                       there too: the bundles from before each change of the world
     credentials/NODE.pem, NODE.key                   in the bundle of that node's host
     token                                            in the bundle of a control site's host
@@ -44,7 +45,7 @@ from overfly.model.file_description import WorldDescription, difference
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.runtime.cluster.file import Cluster, Host, JoinedHost, check_cluster, cluster_text, read_cluster
-from overfly.runtime.cluster.ipn_numbers import require_unused_numbers
+from overfly.runtime.cluster.ipn_numbers import has_numbering, note_joined, note_numbering
 from overfly.runtime.cluster.placement import place_again
 from overfly.runtime.durable import replacing_files, write_durably
 from overfly.runtime.etcd.owner import Owner
@@ -213,9 +214,11 @@ def update(
         )
     # The operator's own files may have been edited, so the hosts' copies say what the cluster has run on.
     issued = [path.parent for path in sorted(folder.glob(f"{HOSTS}/*/{CLUSTER}"))] or [folder]
-    if fleet.settings.first_ipn:
+    numbering = None
+    if fleet.settings.first_ipn or "overfly.first_ipn" in world or has_numbering(folder):
         joined = {node for one in (folder, *issued) for node in read_cluster(one / CLUSTER).places}
-        require_unused_numbers(fleet, load_fleet(issued[0] / FLEET), joined, fleet_path)
+        given = note_joined(folder, load_fleet(issued[0] / FLEET), joined)
+        numbering = given.after(fleet, fleet_path) if given else None
     if basis_of(fleet) != basis_of(old):  # The fleet begins again at its first version.
         hosts = (Host(one.name, one.address, one.first_port, one.nodes) for one in cluster.joined)
         cluster = replace(cluster, hosts=(*cluster.hosts, *hosts), joined=())
@@ -229,7 +232,10 @@ def update(
         _keep_earlier(folder)
     for notice in folder.glob(f"{HOSTS}/*/{COMMITTED}") if basis_of(fleet) != basis_of(old) else ():
         notice.unlink()  # A restore's versions have ended, and must not come back with the old file.
-    return _issue(folder, fleet_path, cluster, token, may_have_run=True, all_named=bundle.has_named_all)
+    bundle = _issue(folder, fleet_path, cluster, token, may_have_run=True, all_named=bundle.has_named_all)
+    if numbering:
+        note_numbering(folder, numbering)
+    return bundle
 
 
 def _is_new_token(folder: Path, token: str) -> bool:
@@ -260,7 +266,9 @@ def add_host(folder: Path, host: Host, fleet_path: Path) -> Path:
         host.name, host.address, host.first_port, nodes, tuple(filter(fleet.is_station, nodes))
     )
     cluster = replace(operators.cluster, joined=(*operators.cluster.joined, joined))
-    return _add(operators, cluster, host.name, nodes, partial(_issue_joined, joined, operators.token))
+    bundle = _add(operators, cluster, host.name, nodes, partial(_issue_joined, joined, operators.token))
+    note_joined(folder, operators.fleet, cluster.places)
+    return bundle
 
 
 def _issue_joined(host: JoinedHost, token: str, issued: Path) -> None:

@@ -1,29 +1,40 @@
-"""Keeps a stop from giving one node's `ipn:` number to another.
+"""Keeps a cluster's `Numbering` in the operator's bundle, where it outlasts the hosts and files that it came from."""
 
-The numbers must follow from the fleet file alone, since an empty satellite and `overfly contacts` have nothing else.
-So a new file either keeps every number that has been given out, or begins after the last of them.
-"""
-
-from collections.abc import Collection
+from collections.abc import Iterable
 from pathlib import Path
 
-from overfly.model.almanac import basis_of
+import msgspec
+
+from overfly.model import codec
+from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
 from overfly.model.fleet import Fleet
+from overfly.model.numbering import Numbering
+from overfly.runtime.durable import write_durably
+
+_FILE = "ipn-numbers.json"
 
 
-def require_unused_numbers(new: Fleet, old: Fleet, joined: Collection[str], place: Path) -> None:
-    """Raise `InputError` if `new` could give a number out again. `joined` has the nodes that may have joined `old`."""
-    first, old_first = new.settings.first_ipn, old.settings.first_ipn
-    if first is None or old_first is None:
-        return
-    numbered = (*old.names, *joined)
-    # Only the versions say in which order several nodes have joined, and those end with the basis.
-    keeps_order = basis_of(new) == basis_of(old) or (
-        len(joined) <= 1 and new.names[: len(numbered)] == numbered
-    )
-    if first < (unused := old_first + len(numbered)) and not (first == old_first and keeps_order):
+def has_numbering(folder: Path) -> bool:
+    return (folder / _FILE).exists()
+
+
+def note_joined(folder: Path, issued_for: Fleet, joined: Iterable[str]) -> Numbering | None:
+    """Note the nodes that may have joined the cluster, and return all numbers that it has given out, if any."""
+    try:
+        given = codec.decode_json((folder / _FILE).read_bytes(), Numbering)
+    except FileNotFoundError:
+        if (first := Numbering.of(issued_for)) is None:
+            return None
+        given = first
+    except UNDECODABLE as error:
         raise InputError(
-            f"{place}: would give `ipn:` numbers out again that other nodes have had; set `first_ipn` to {unused} or "
-            "more, and export the contact plan again for other DTN nodes"
-        )
+            f"{folder / _FILE}: is damaged ({error}); restore it, or delete it and raise `first_ipn` above all "
+            "numbers that have been used"
+        ) from None
+    note_numbering(folder, given := given.with_joined(joined))
+    return given
+
+
+def note_numbering(folder: Path, numbering: Numbering) -> None:
+    write_durably(folder / _FILE, msgspec.json.encode(numbering) + b"\n")

@@ -129,7 +129,7 @@ def up(
             deployment = replace(
                 deployment,
                 session_key=session_key,
-                former_ports=(state.former_ports | _api_ports(state.layout)) - _api_ports(deployment.layout),
+                former_ports=(state.former_ports | state.layout.api_ports) - deployment.layout.api_ports,
                 endorsed=endorsed,
                 fleet_id=fleet_id,
                 restored_s=state.restored_s,
@@ -163,7 +163,9 @@ def up(
         until_signalled(_stay_up(supervisor, data, speed, announce, world, founding=state is None))
 
 
-def prepare_restored(fleet_path: Path, data: Path, from_s: float, fleet_id: str) -> Folders:
+def prepare_restored(
+    fleet_path: Path, data: Path, from_s: float, fleet_id: str, former_ports: frozenset[int] = frozenset()
+) -> Folders:
     """Set up the empty folder `data` as if `overfly up` had stopped there at mission time `from_s`.
 
     The fleet gets a new token. The caller fills in the nodes' disks, in the folders that are returned.
@@ -175,14 +177,10 @@ def prepare_restored(fleet_path: Path, data: Path, from_s: float, fleet_id: str)
             lay_out_locally(fleet, held), new_token(), describe_world(fleet), None, fleet_id, time.time()
         )
     write_with_spare(data / _RESUME, repr(from_s).encode())
-    write_with_spare(data / STATE, msgspec.json.encode(state))
+    write_with_spare(data / STATE, msgspec.json.encode(replace(state, former_ports=former_ports)))
     mark_format(data)
     _folders(data).work.mkdir()
     return _folders(data)
-
-
-def _api_ports(layout: Layout) -> set[int]:
-    return {port for _, port in layout.addresses("api").values()}
 
 
 def _folders(data: Path) -> Folders:

@@ -241,7 +241,8 @@ class NodeProcess:
     ) -> None:
         tokens = Tokens(host.records, self._deployment.token, now=host.now)
         routes = operator_routes(core, self._contacts, metrics)
-        api = make_api(core.service, tokens, backup_routes(core, self._deployment.fleet_id), *routes)
+        backups = backup_routes(core, self._deployment.fleet_id, self._deployment.ports_served)
+        api = make_api(core.service, tokens, backups, *routes)
         self._api = await answer_relayed(with_right_clock(api, core.membership), relay, host.crash)
 
     async def _live(self, host: ProcessHost, core: SatelliteCore | StationCore) -> None:

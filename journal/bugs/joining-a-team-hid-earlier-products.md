@@ -10,4 +10,4 @@
 
 **Tests.** `test_whoever_joins_a_team_keeps_their_earlier_jobs_and_no_mate_gains_them`, `test_whoever_joins_a_team_can_remove_their_own_webhook_and_no_mate_can` and `test_a_member_of_a_team_hears_of_its_jobs_and_of_their_own_earlier_ones`.
 
-**Cost.** If a member and their team each have a webhook of one name, removing it removes both.
+**Cost.** If a member and their team each have a webhook of one name, removing it removed both, which is [mended](removing-a-webhook-took-the-teams.md).

@@ -324,6 +324,28 @@ def test_a_day_whose_dry_run_is_turned_away_takes_no_signs_of_life(site: Site) -
     assert site.questions == 1
 
 
+def test_a_fair_share_that_is_used_up_on_one_day_leaves_the_next(site: Site) -> None:
+    def unless_early(name: str) -> Callable[..., Future[Any]]:
+        def call(raw: dict[str, Any], *args: object, **more: object) -> Future[Any]:
+            if site.now() + raw["not_before_s"] > 72 * 3600:
+                return sound(raw, *args, **more)
+            (refusal := Future[Answer]()).resolve(Answer(409, limit="fair_share", is_refusal=True))
+            return refusal
+
+        sound = getattr(site, name)
+        return call
+
+    async def scenario() -> None:
+        assert await site.days_with_opportunities(2, 3) == {"2027-01-07"}
+        assert await site.order("k", 48, 96) == 201
+        for what, more in ("opportunities", {}), ("orders", {"order_parameters": {"key": "early"}}):
+            answer = await site.post(what, 48, 70, **more)
+            assert (answer.status_code, answer.json()["limit"]) == (409, "fair_share")
+
+    site.quote, site.submit = unless_early("quote"), unless_early("submit")
+    uvloop.run(scenario())
+
+
 def test_every_order_link_of_a_search_can_be_followed(site: Site) -> None:
     async def scenario() -> None:
         page = (await site.post("opportunities", 24, 24 * 15, filter=STEEP, limit=1)).json()

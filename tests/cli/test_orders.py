@@ -349,6 +349,17 @@ def test_a_list_is_a_table_that_says_when_it_is_cut_short(site):
     assert overfly("list", "--limit", 4).stderr == ""
 
 
+def test_a_search_says_when_it_is_cut_short(site):
+    properties = {"datetime": "2027-01-04T00:00:00Z"}
+    found = [
+        {"id": key, "collection": "mosaic", "bbox": [0, 0, 1, 1], "properties": properties} for key in "abc"
+    ]
+    site.script += [(200, {"features": found, "links": []})] * 2
+    result = overfly("search", "--limit", 2, "--json")
+    assert len(json.loads(result.stdout)) == 2 and "--limit" in result.stderr
+    assert overfly("search", "--limit", 3, "--json").stderr == ""
+
+
 def test_a_wait_that_times_out_says_how_to_go_on(site):
     site.script.append((200, record("capturing")))
     assert "goes on: overfly wait 'my port'" in overfly("wait", "my port", "--timeout", 0).stderr

@@ -336,6 +336,28 @@ async def test_a_standing_change_keeps_its_last_look_however_many_orders_end(
     assert not periods(world), "a finished standing order needs none"
 
 
+@pytest.mark.parametrize(
+    "crowded",
+    [replace(OVER_QUOTA, limit="fair_share"), replace(NO_ROOM, retry_after_s=300)],
+    ids=["fair share", "load"],
+)
+@played
+async def test_a_crowded_place_keeps_out_no_part_that_lies_elsewhere(crowded: ErrorBody) -> None:
+    def refusal_of(job: Job) -> ErrorBody | None:
+        tried.add(job.key)
+        return crowded if job.steps[0].lon < 5 else None
+
+    world, tried = World(), set[str]()
+    world.refusal_of = refusal_of
+    cuts = [Cut((Tile(0, lon),), (lon, 0, lon, 0), 100) for lon in (*(n / 20 for n in range(60)), 150)]
+    order = progress.new_order("apart", "ada", "mosaic", Terms(), "", cuts, EPOCH)
+    assert await world.books.swap((None, order), put={area_key(order): codec.encode(cuts)})
+    await world.play(5 * HOUR_S)
+    *near, far = world.books.all(Order)[0].parts
+    assert far.status == "delivered" and len(tried) <= 2 * WINDOW
+    assert {(part.status, part.reason) for part in near} == {("waiting", crowded.reason)}
+
+
 @played
 async def test_parts_that_are_too_large_for_a_quota_keep_out_no_smaller_one() -> None:
     world, too_much = World(), replace(OVER_QUOTA, limit="capture_gb")

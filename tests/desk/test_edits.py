@@ -289,6 +289,21 @@ async def test_whoever_joins_a_team_can_cancel_their_own_standing_order_and_no_m
 
 
 @played
+async def test_a_member_says_which_of_two_webhooks_of_one_name_is_to_go() -> None:
+    world = World()
+    await add_webhooks(world, "ada/own")
+    world.holders = [Principal("ada", "analyst", team="t")]
+    await edit_webhook(world, "job")
+    for path, code in ("own", "409"), ("own?owner=bob", "404"):
+        with pytest.raises(httpx.HTTPStatusError, match=code):
+            await ask(world, "DELETE", f"/v1/webhooks/{path}")
+    await ask(world, "DELETE", "/v1/webhooks/own?owner=ada")
+    with pytest.raises(httpx.HTTPStatusError, match="404"):
+        await ask(world, "DELETE", "/v1/webhooks/own?owner=ada")
+    assert [hook.owner for hook in world.books.all(Webhook)] == ["team:t"]
+
+
+@played
 async def test_whoever_joins_a_team_can_remove_their_own_webhook_and_no_mate_can() -> None:
     world = World()
     await add_webhooks(world, "ada/own")

@@ -8,6 +8,7 @@ import pytest
 
 from overfly.audit.check import check
 from overfly.audit.verdict import Rule
+from overfly.model.job import Answer
 from overfly.simulation.run import simulate
 from overfly.workloads.faults import Fault, write_faults
 from overfly.workloads.scenario import Scenario
@@ -159,6 +160,27 @@ def test_a_change_is_refused_if_it_would_look_back_to_its_own_future(tmp_path: P
     assert "one of the `baselines`" in stage.ask(stage.leader(), "submit", "c", in_part).reason
     later = asking(chain("b", deadline_s=6 * HOUR_S), baseline_s=2 * HOUR_S, window=window(2, 6))
     assert stage.ask(stage.leader(), "submit", "b", later).code == 201
+
+
+def test_a_refusal_says_if_the_only_satellite_with_the_view_is_down(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until("admitted")
+
+    def within(key: str, **terms: object) -> Answer:
+        return stage.ask(stage.leader(), "submit", key, asking(chain(key, deadline_s=12 * HOUR_S), **terms))
+
+    assert within("b", window=window(5, 8)).code == 201
+    capture = next(
+        task for task in stage.ground_control.sequencer.jobs.saved["b"].live.plan.tasks if task.target
+    )
+    glimpse = window((capture.start_s - 60) / HOUR_S, (capture.end_s + 60) / HOUR_S)
+    stage.strike("reboot", capture.node, for_s=4 * HOUR_S)
+    while capture.node not in stage.ground_control.state.to_avoid():
+        stage.run(60)
+    refusal = within("c", window=glimpse)
+    assert refusal.is_refusal and refusal.may_pass and capture.node in refusal.reason, refusal
+    refusal = within("d", window=glimpse, lon=-50, max_off_nadir_deg=5)
+    assert refusal.is_refusal and not refusal.may_pass, refusal
 
 
 def test_a_refusal_says_whether_other_jobs_may_be_its_cause(tmp_path: Path) -> None:

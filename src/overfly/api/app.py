@@ -87,7 +87,10 @@ def _takes_a_query(method: str, path: str) -> bool:
     return (
         method in ("GET", "HEAD")
         or is_left_to_stapi
-        or (method == "DELETE" and path in ("/v1/outages", "/v1/denials"))
+        or (
+            method == "DELETE"
+            and (path in ("/v1/outages", "/v1/denials") or path.startswith("/v1/webhooks/"))
+        )
     )
 
 

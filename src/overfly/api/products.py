@@ -4,7 +4,7 @@ Detections are drawn in a worker process instead. That is Python's own work, so 
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import cache, partial
 from importlib import import_module
 from typing import TYPE_CHECKING, TypeVar
@@ -18,7 +18,9 @@ from overfly.api.replies import as_json, key_in, respond
 from overfly.api.waiting import waiting_for
 from overfly.ground.service.jobs import JobService
 from overfly.imaging.product import HEAD_BYTES, describe
+from overfly.imaging.raster import Shot
 from overfly.model.errors import InputError, Unavailable
+from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.job import Answer, JobRecord
 from overfly.model.job_format import GEOJSON, product_type
@@ -61,9 +63,10 @@ def product_routes(service: JobService) -> APIRouter:
                 break
         return Answer(200, record, body=head)
 
-    async def old_titles(request: Request, record: JobRecord, head: bytes) -> dict[str, str] | Answer:
+    async def old_titles(
+        request: Request, record: JobRecord, shots: Sequence[Shot]
+    ) -> dict[str, str] | Answer:
         """Return the titles of a product's satellites that a later fleet file has left out. Its history has them."""
-        shots = (await _made(partial(describe, head))).shots
         if not (gone := {shot.satellite for shot in shots} - service.fleet.index.keys()):
             return {}
         history = await awaited(service.history(record.key, holder_of(request)))
@@ -72,10 +75,12 @@ def product_routes(service: JobService) -> APIRouter:
         return {task.node: task.title for task in history.tasks if task.node in gone and task.title}
 
     # GEOS and Pillow are imported late, because satellites are forked from the process that loads this module.
-    def item_of(record: JobRecord, head: bytes, job_url: str, titles: dict[str, str]) -> dict[str, object]:
+    def item_of(
+        fleet: Fleet, record: JobRecord, head: bytes, job_url: str, titles: dict[str, str]
+    ) -> dict[str, object]:
         from overfly.orders.stac import stac_item
 
-        return stac_item(service.fleet, record, head, f"{job_url}/product", f"{job_url}/quicklook", titles)
+        return stac_item(fleet, record, head, f"{job_url}/product", f"{job_url}/quicklook", titles)
 
     def png_of(head: bytes) -> bytes:
         from overfly.imaging.quicklook import quicklook
@@ -111,10 +116,12 @@ def product_routes(service: JobService) -> APIRouter:
         answer = await head_of(request, key)
         if answer.body is None or answer.record is None:
             return respond(answer)
-        if isinstance(titles := await old_titles(request, answer.record, answer.body), Answer):
+        shots = (await _made(partial(describe, answer.body))).shots
+        if isinstance(titles := await old_titles(request, answer.record, shots), Answer):
             return respond(titles)
         job_url = f"{request.base_url}v1/jobs/{key}"
-        item = await _made(partial(item_of, answer.record, answer.body, job_url, titles))
+        fleet, titles = service.fleet_at(max(shot.time_s for shot in shots)), titles | service.fleet.titles
+        item = await _made(partial(item_of, fleet, answer.record, answer.body, job_url, titles))
         return as_json(200, item, {"Content-Type": "application/geo+json"})
 
     @routes.get("/quicklook")

@@ -1,6 +1,5 @@
 """Commands that find products by place, time and cloud, and make links to them."""
 
-from itertools import islice
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -10,7 +9,7 @@ from overfly.cli.address import FleetAddress
 from overfly.cli.jobs import Key
 from overfly.cli.options import AsJson
 from overfly.cli.orders import Bbox, area_in
-from overfly.cli.output import printable, show
+from overfly.cli.output import newest, printable, show
 from overfly.cli.times import duration, end_in, time_in
 from overfly.model.link import DEFAULT_VALID_S
 
@@ -36,12 +35,8 @@ def search(
     area = area_in(aoi, bbox) if aoi or bbox else None
     first, last = time_in(since, "--since") if since else None, end_in(until, "--until") if until else None
     with address.connect() as client:
-        items = list(
-            islice(
-                client.search(area, since=first, until=last, max_cloud_percent=max_cloud, recipe=recipe),
-                limit,
-            )
-        )
+        found = client.search(area, since=first, until=last, max_cloud_percent=max_cloud, recipe=recipe)
+        items = newest(found, limit)
     show(items, "\n".join(map(_line, items)) or "No products.", as_json)
 
 

@@ -6,7 +6,6 @@ import sys
 from collections.abc import Callable
 from contextlib import nullcontext
 from enum import StrEnum
-from itertools import islice
 from json import JSONDecodeError
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, get_args
@@ -17,7 +16,7 @@ import typer
 from overfly.cli.address import FleetAddress
 from overfly.cli.exits import Exit
 from overfly.cli.options import AsJson
-from overfly.cli.output import show
+from overfly.cli.output import newest, show
 from overfly.model.decoding import decode_json, decode_text
 from overfly.model.errors import InputError
 from overfly.model.fields import is_name
@@ -107,12 +106,10 @@ def list_jobs(
     statuses = msgspec.convert([name.value for name in status or ()], frozenset[Status])
     with address.connect() as client:
         listed = client.jobs(Query(statuses, owner=owner, limit=min(limit + 1, MAX_PER_PAGE)))
-        jobs, older = list(islice(listed, min(limit, sys.maxsize))), next(listed, None)
+        jobs = newest(listed, limit)
     show(jobs, job_table(jobs) if jobs else "", as_json)
     if not (jobs or as_json):
         print("No jobs.", file=sys.stderr)
-    if older:
-        print("There are older ones: raise --limit.", file=sys.stderr)
 
 
 def status(address: FleetAddress, key: Key, as_json: AsJson = False) -> None:

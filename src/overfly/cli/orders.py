@@ -5,7 +5,6 @@ import shlex
 import sys
 from collections import Counter
 from collections.abc import Container
-from itertools import islice
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -16,7 +15,7 @@ from overfly.cli.address import FleetAddress
 from overfly.cli.exits import Exit
 from overfly.cli.jobs import Download, Timeout, read_json
 from overfly.cli.options import AsJson
-from overfly.cli.output import printable, show
+from overfly.cli.output import newest, printable, show
 from overfly.cli.times import date_text
 from overfly.model.errors import Gone, InputError
 from overfly.orders.order import Order, OrderQuote, Part, PartQuote
@@ -63,7 +62,7 @@ def list_orders(
 ) -> None:
     """List orders, newest first. An analyst sees only their own."""
     with address.connect() as client:
-        orders = list(islice(client.orders(standing=standing), limit))
+        orders = newest(client.orders(standing=standing), limit)
     show(orders, "\n".join(map(_order_line, orders)) or "No orders.", as_json)
 
 

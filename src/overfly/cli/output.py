@@ -1,8 +1,14 @@
 """Prints a command's result, as text for a person or as JSON for a script."""
 
 import json
+import sys
+from collections.abc import Iterator
+from itertools import islice
+from typing import TypeVar
 
 import msgspec
+
+T = TypeVar("T")
 
 
 def show(result: object, text: str, as_json: bool) -> None:
@@ -11,6 +17,14 @@ def show(result: object, text: str, as_json: bool) -> None:
         print_json(result)
     elif text:
         print(text, flush=True)
+
+
+def newest(listed: Iterator[T], limit: int) -> list[T]:
+    """Return what `--limit` lets a command list, and say so if that is not all."""
+    taken = list(islice(listed, min(limit, sys.maxsize)))
+    if next(listed, None) is not None:
+        print("There are older ones: raise --limit.", file=sys.stderr)
+    return taken
 
 
 def printable(text: str) -> str:

@@ -1,14 +1,13 @@
 """The command with which an operator finds out who changed what."""
 
 import math
-from itertools import islice
 from typing import Annotated, cast
 
 import typer
 
 from overfly.cli.address import FleetAddress
 from overfly.cli.options import AsJson
-from overfly.cli.output import printable, show
+from overfly.cli.output import newest, printable, show
 from overfly.cli.times import mission_s_in, mission_text
 from overfly.model.trail import MAX_PER_PAGE, TOPIC_OF, Action, TrailEntry, TrailQuery
 
@@ -37,9 +36,9 @@ def trail(
             subject,
             -math.inf if since is None else mission_s_in(since, "--since", client),
             math.inf if until is None else mission_s_in(until, "--until", client),
-            limit=min(limit, MAX_PER_PAGE),
+            limit=min(limit + 1, MAX_PER_PAGE),
         )
-        entries = list(islice(client.trail(query), limit))
+        entries = newest(client.trail(query), limit)
         lines = [f"{mission_text(entry.at_s, client)}  {_line(entry)}" for entry in entries]
     show(entries, "\n".join(lines) or "No entry matches.", as_json)
 

@@ -39,10 +39,17 @@ def list_webhooks(address: FleetAddress, as_json: AsJson = False) -> None:
     show({"webhooks": hooks, "origins": origins}, "\n".join([*map(_line, hooks), _allowed(origins)]), as_json)
 
 
-def remove(address: FleetAddress, name: Name, as_json: AsJson = False) -> None:
+def remove(
+    address: FleetAddress,
+    name: Name,
+    owner: Annotated[
+        str | None, typer.Option(help="Whose it is, if you and your team each have one.")
+    ] = None,
+    as_json: AsJson = False,
+) -> None:
     """Remove a webhook, and the messages that it has not taken yet."""
     with address.connect() as client:
-        client.remove_webhook(name)
+        client.remove_webhook(name, owner=owner)
     show({"name": name}, f"The webhook {name} is removed.", as_json)
 
 

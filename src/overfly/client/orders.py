@@ -171,9 +171,13 @@ class OrderCalls(ProductCalls):
     def webhooks(self) -> list[Webhook]:
         return self._ask(list[Webhook], "GET", _WEBHOOKS)
 
-    def remove_webhook(self, name: str) -> None:
+    def remove_webhook(self, name: str, *, owner: str | None = None) -> None:
+        """`owner` is needed if you and your team each have a webhook of this name."""
         self._delete(
-            _WEBHOOKS, _at("", name), list[Webhook], lambda hooks: any(it.name == name for it in hooks)
+            _WEBHOOKS,
+            _at("", name) + ("" if owner is None else f"?{httpx.QueryParams(owner=owner)}"),
+            list[Webhook],
+            lambda hooks: any(it.name == name and owner in (None, it.owner) for it in hooks),
         )
 
     def webhook_destinations(self) -> tuple[str, ...]:

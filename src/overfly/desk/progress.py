@@ -18,6 +18,7 @@ from datetime import datetime, timedelta
 from msgspec.structs import replace
 
 from overfly.model.job import UNDER_WAY, ErrorBody, JobRecord
+from overfly.model.refusals import holds_for_every_job
 from overfly.orders.order import Order, OrderStatus, Part, StandingOrder
 from overfly.orders.parts import Cut
 from overfly.orders.recipes import Terms
@@ -155,20 +156,30 @@ def with_refusal(order: Order, number: int, refusal: ErrorBody, now: datetime) -
             return part
         part = replace(part, reason=refusal.reason)
         has_rivals = refusal.refused and any(other.status in UNDER_WAY for other in order.parts)
-        return part if holds_up_all(refusal) or refusal.may_pass or has_rivals else _given_up(order, part)
+        waits = holds_up_all(refusal) or holds_up_its_place(refusal) or refusal.may_pass or has_rivals
+        return part if waits else _given_up(order, part)
 
     after = _with_waiting(order, [number], refused, now)
     return held_up(after, refusal.reason, now) if holds_up_all(refusal) else after
 
 
 def holds_up_all(refusal: ErrorBody) -> bool:
-    """Return whether a refusal is for a limit or a load that will pass, which the next part would meet too."""
-    return refusal.limit is not None or refusal.retry_after_s is not None
+    """Return whether a refusal is for a limit that will pass, which the next part would meet too."""
+    return holds_for_every_job(refusal.limit)
 
 
-def held_up(order: Order, reason: str, now: datetime) -> Order:
-    parts = (replace(part, reason=reason) if order.wants(part) else part for part in order.parts)
-    return _with_parts(order, tuple(parts), now)
+def holds_up_its_place(refusal: ErrorBody) -> bool:
+    """Return whether a refusal is for a share or a load that will pass, which a part elsewhere may not meet."""
+    return not holds_up_all(refusal) and (refusal.limit is not None or refusal.retry_after_s is not None)
+
+
+def held_up(order: Order, reason: str, now: datetime, numbers: Collection[int] | None = None) -> Order:
+    """Take in why these parts wait, or all parts."""
+
+    def held(part: Part) -> Part:
+        return replace(part, reason=reason) if order.wants(part) else part
+
+    return _with_waiting(order, range(len(order.parts)) if numbers is None else numbers, held, now)
 
 
 def cancelling(order: Order, by: str | None = None) -> Order:

@@ -15,6 +15,7 @@ from overfly.desk.last_looks import job_in_series, parts_before
 from overfly.model.errors import Unavailable
 from overfly.model.history import JobHistory
 from overfly.model.job import ErrorBody, JobRecord
+from overfly.model.places import Place, place_of
 from overfly.orders.order import Order, Part
 from overfly.orders.parts import Cut
 from overfly.orders.recipes import job_over
@@ -23,6 +24,10 @@ RETRY = timedelta(minutes=5)
 """How long an order rests after a refusal, unless that says when to come back."""
 
 _Event = Callable[[Order, datetime], Order]
+
+
+def _place_of(cut: Cut) -> Place:
+    return place_of(cut.tiles[0].lat, cut.tiles[0].lon)
 
 
 class _Notes:
@@ -71,24 +76,27 @@ class Submitter:
         return sorted(due, key=lambda order: order.waits_until)
 
     async def submit(self, order: Order) -> None:
-        """Try each waiting part once, or until one meets a limit that the rest would meet too.
+        """Try each waiting part once, unless another has met a limit, or a load at its place, that it would meet too.
 
         The refusals are written down last, since what follows from one depends on whether other parts are under way.
         """
         refusals, notes = dict[int, ErrorBody](), _Notes(self._desk, order.key)
         is_held_up, must_rest, too_large = False, False, math.inf
+        cuts, crowded = await self._books.area(order), dict[Place, str]()
 
         async def submit_part(part: tuple[int, Cut]) -> None:
             nonlocal is_held_up, must_rest, too_large
             number, cut = part
             try:
                 size = sum(tile.share for tile in cut.tiles)
-                is_hopeless = is_held_up or size >= too_large
+                is_hopeless = is_held_up or size >= too_large or _place_of(cut) in crowded
                 answer = None if is_hopeless else await self._submit_part(order, number, cut, notes)
                 if isinstance(answer, ErrorBody) and answer.limit == "capture_gb":
                     refusals[number], too_large = answer, min(too_large, size)
                 elif isinstance(answer, ErrorBody):
                     refusals[number], is_held_up = answer, is_held_up or progress.holds_up_all(answer)
+                    if progress.holds_up_its_place(answer):
+                        crowded[_place_of(cut)] = answer.reason
                 elif isinstance(answer, str):
                     is_held_up = must_rest = True
                     notes.add(lambda order, now: progress.held_up(order, answer, now))
@@ -98,12 +106,15 @@ class Submitter:
                 is_held_up = True  # A later round finds the rest still waiting.
 
         def with_refusals(order: Order, now: datetime) -> Order:
+            for place, reason in crowded.items():
+                there = [number for number, cut in enumerate(cuts) if _place_of(cut) == place]
+                order = progress.held_up(order, reason, now, there)
             for number, refusal in refusals.items():
                 order = progress.with_refusal(order, number, refusal, now)
             return order
 
         window = self._windows[order.owner, order.terms.priority]
-        await side_by_side(enumerate(await self._books.area(order)), submit_part, window)
+        await side_by_side(enumerate(cuts), submit_part, window)
         await notes.write(with_refusals)
         if refusals or must_rest:
             wait_s = max((refusal.retry_after_s or 0 for refusal in refusals.values()), default=0)

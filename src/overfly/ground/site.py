@@ -61,7 +61,15 @@ class SiteCore(StationCore):
             self.uploader = Uploader(host, self.products, uploads, self.registry)
         self.expiry = ExpiryService(self._removals)
         self.service = JobService(
-            host, fleet, self.membership, self.calls, self.products, self.registry, catalogue, self._removals
+            host,
+            fleet,
+            contacts,
+            self.membership,
+            self.calls,
+            self.products,
+            self.registry,
+            catalogue,
+            self._removals,
         )
         self.operators = OperatorService(host, fleet, self.calls, _full_disks=self.full_disks)
         checked = CheckedSegments(host.disk, fleet, self.archive)

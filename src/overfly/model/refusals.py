@@ -11,6 +11,7 @@ from typing import assert_never
 from msgspec.structs import replace
 
 from overfly.model.codec import Extensible, Message
+from overfly.model.job import Limit
 from overfly.model.job_format import MAX_NOT_BEFORE_S
 
 _MAX_NAMED = 6
@@ -62,6 +63,11 @@ _PASSING = (
 _OF_THE_JOB = Obstacle.OVERFLIGHTS, Obstacle.TOO_EARLY, Obstacle.TOO_SLOW_TO_PLAN, Obstacle.PLANNER_FAILED
 _SHARED = tuple(it for it in Obstacle if it not in (*_PASSING, *_OF_THE_JOB))
 """The rest are a lack of something that other jobs may have taken."""
+
+
+def holds_for_every_job(limit: Limit | None) -> bool:
+    """Return whether an analyst meets a limit at any place and start. A fair share is measured at one of each."""
+    return limit not in (None, "fair_share")
 
 
 class NoAccess(Message, frozen=True):
@@ -191,6 +197,12 @@ class PlannedOutages(Message, frozen=True):
     is_for_load: bool
 
 
+class NodesAway(Message, frozen=True):
+    """The job would have had a plan with `nodes`, which get no new work for now."""
+
+    nodes: frozenset[str]
+
+
 class KeptForLonePieces(Message, frozen=True):
     """Some working satellites were left out of the search: see `loans.py` in ground control."""
 
@@ -204,7 +216,14 @@ class FullDisks(Message, frozen=True):
 
 
 Circumstance = (
-    ShortSearch | BeyondHorizon | SlowUplink | SlowPlanning | PlannedOutages | KeptForLonePieces | FullDisks
+    ShortSearch
+    | BeyondHorizon
+    | SlowUplink
+    | SlowPlanning
+    | PlannedOutages
+    | NodesAway
+    | KeptForLonePieces
+    | FullDisks
 )
 
 
@@ -239,7 +258,9 @@ class Refusal(Extensible, frozen=True):
 
     def may_pass(self, *, is_idle: bool) -> bool:
         """Return whether other jobs, an outage or trouble on the ground may be the cause, and not the job itself."""
-        is_for_now = any(isinstance(it, PlannedOutages | SlowPlanning) for it in self.circumstances)
+        is_for_now = any(
+            isinstance(it, PlannedOutages | NodesAway | SlowPlanning) for it in self.circumstances
+        )
         is_for_others = self.cause in _SHARED and not is_idle
         return self.retry_after_s is not None or self.cause in _PASSING or is_for_now or is_for_others
 
@@ -378,6 +399,10 @@ def _sentence(cause: Cause) -> str:
     assert_never(cause)
 
 
+def _named(nodes: frozenset[str]) -> str:
+    return ", ".join(sorted(nodes)[:_MAX_NAMED]) + (" and others" if len(nodes) > _MAX_NAMED else "")
+
+
 def _qualified(words: str, circumstance: Circumstance) -> str:
     match circumstance:
         case ShortSearch(searched_s):
@@ -390,9 +415,10 @@ def _qualified(words: str, circumstance: Circumstance) -> str:
         case SlowPlanning(lead_s):
             return f"it takes so long to plan that it could begin only in {lead_s:.0f} s, and then {words}"
         case PlannedOutages(nodes, is_for_load):
-            named = ", ".join(sorted(nodes)[:_MAX_NAMED]) + (" and others" if len(nodes) > _MAX_NAMED else "")
-            needs = f"it would need nodes that have a planned outage before it is done ({named})"
+            needs = f"it would need nodes that have a planned outage before it is done ({_named(nodes)})"
             return f"{needs}, and without those {words}" if is_for_load else needs
+        case NodesAway(nodes):
+            return f"{words}, while nodes that it would need are down or kept from new jobs ({_named(nodes)})"
         case KeptForLonePieces(satellites):
             kept = "1 satellite is" if satellites == 1 else f"{satellites} satellites are"
             return f"{words}, while {kept} kept for repairs, to send data that has no second copy"

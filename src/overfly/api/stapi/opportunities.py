@@ -30,7 +30,7 @@ from overfly.api.stapi.requests import (
     timed,
 )
 from overfly.ground.service.jobs import DATED_WALL_S, JobService
-from overfly.model.job import Quote
+from overfly.model.job import Answer, Quote
 
 MAX_PER_PAGE = 10
 _TRIES_PER_PAGE = 2 * MAX_PER_PAGE
@@ -72,6 +72,7 @@ class Opportunities:
         found: list[Opportunity[Any, Any]] = []
         room = _PAGE_BYTES // len(asked.geometry.model_dump_json())
         starts = starts_s(job, self._service, from_s, until_s)
+        over_share: Answer | None = None
         for tries in count():
             if (start_s := next(starts, None)) is None:
                 break
@@ -87,6 +88,10 @@ class Opportunities:
                 if not found:
                     raise Failure(quote)
                 return Success((found, Some(str(math.ceil(start_s)))))
+            elif quote.limit:
+                over_share = quote
+        if over_share and not found:
+            raise Failure(over_share)
         return Success((found, Nothing))
 
     def _opportunity(

@@ -18,6 +18,7 @@ from overfly.ground.service.jobs import JobService
 from overfly.model.fleet import Fleet
 from overfly.model.job import CAPTURE, Answer, IfCloudy, Job
 from overfly.model.job_format import MAX_DEADLINE_S, MAX_NOT_BEFORE_S, job_to_json
+from overfly.model.refusals import holds_for_every_job
 from overfly.orbits.light import allowed_spans
 from overfly.orders.recipes import Terms, at_resolution, job_over
 from overfly.orders.resolution import resolutions_m
@@ -128,8 +129,8 @@ def timed(job: Job, service: JobService, start_s: float, until_s: float) -> dict
 
 
 def did_not_fit(answer: Answer) -> bool:
-    """Return whether a job was refused for want of a plan, so that it may fit at another time."""
-    return answer.is_refusal and answer.limit is None
+    """Return whether a job was refused for want of a plan or of a share, so that it may fit at another time."""
+    return answer.is_refusal and not holds_for_every_job(answer.limit)
 
 
 def date_of(service: JobService, time_s: float) -> datetime:

@@ -6,6 +6,7 @@ from contextlib import suppress
 from typing import Annotated
 
 from fastapi import APIRouter, Query, Request, Response
+from msgspec.structs import replace
 
 from overfly.api.access import holder_of
 from overfly.api.description import Call
@@ -68,16 +69,17 @@ def order_routes(desk: Desk) -> APIRouter:
     async def quote(request: Request) -> Response:
         """Ask how an order would be cut, and when each part would arrive. Nothing is reserved.
 
-        It takes the request for a standing order too, and then checks its schedule.
+        It takes the request for a standing order too, and then plans its first period.
         """
         fields, who = await requests.fields_of(request), holder_of(request)
-        asked = (
+        asked, first = (
             await read_for_quote(desk, fields, who)
             if "schedule" in fields
-            else requests.read_as(OrderRequest, fields)
+            else (requests.read_as(OrderRequest, fields), None)
         )
         cuts = await requests.cuts_of(desk, asked, terms := requests.terms_of(desk, asked), who)
         await requests.check_terms(desk, asked.recipe, terms, cuts, who)
+        terms = replace(terms, window=(first.opens, first.closes)) if first else terms
         parts, capture_mb, last_wall_s = [], 0.0, time.monotonic() + HUNG_WALL_S
         for cut in cuts:
             answer = await _dry_run(desk, job := job_over(cut.tiles, asked.recipe, terms), who, last_wall_s)

@@ -130,10 +130,12 @@ def _read(fields: dict[str, object]) -> StandingRequest:
     return asked
 
 
-async def read_for_quote(desk: Desk, fields: dict[str, object], who: Principal) -> StandingRequest:
-    """Return the request for a standing order, if its schedule could be placed."""
-    await _beginning(desk, asked := _read(fields), await desk.ground.now(), who)
-    return asked
+async def read_for_quote(
+    desk: Desk, fields: dict[str, object], who: Principal
+) -> tuple[StandingRequest, Period]:
+    """Return the request for a standing order and its first period, if its schedule could be placed."""
+    _, first = await _beginning(desk, asked := _read(fields), await desk.ground.now(), who)
+    return asked, first
 
 
 async def _beginning(

@@ -3,15 +3,16 @@
 import base64
 import re
 import secrets
+from typing import Annotated
 
-from fastapi import APIRouter, Request, Response
+from fastapi import APIRouter, Query, Request, Response
 from msgspec.structs import replace
 
 from overfly.aio.bridge import awaited
 from overfly.api.access import OPERATORS_ONLY, holder_of
 from overfly.api.description import Call
 from overfly.api.preconditions import precondition_of, with_version
-from overfly.api.replies import as_json
+from overfly.api.replies import as_json, refuse_other_parameters
 from overfly.desk.books import cursor_key, news_prefix
 from overfly.desk.courier import is_allowed, origin_of
 from overfly.desk.desk import Desk
@@ -27,7 +28,7 @@ _DESTINATIONS = "/v1/webhook-destinations"
 CALLS = {
     "put /v1/webhooks/{name}": Call(Webhook, (200, 201, 403, 409, 413, 422), WebhookRequest),
     "get /v1/webhooks": Call(list[Webhook], (200,)),
-    "delete /v1/webhooks/{name}": Call(dict[str, str], (200, 403, 404)),
+    "delete /v1/webhooks/{name}": Call(dict[str, str], (200, 403, 404, 409)),
     f"get {_DESTINATIONS}": Call(Destinations, (200,)),
     f"put {_DESTINATIONS}": Call(Destinations, (200, 403, 413, 422), Destinations, _DESTINATIONS),
 }
@@ -80,16 +81,26 @@ def webhook_routes(desk: Desk) -> APIRouter:
         return as_json(200, [replace(hook, secret="") for hook in own])
 
     @routes.delete("/v1/webhooks/{name}")
-    async def remove(request: Request, name: str) -> dict[str, str]:
+    async def remove(
+        request: Request,
+        name: str,
+        owner: Annotated[
+            str | None, Query(description="Whose it is, if you and your team each have one.")
+        ] = None,
+    ) -> dict[str, str]:
         """Remove one of your webhooks, and the messages that it has not taken yet."""
+        refuse_other_parameters(request, ("owner",))
         await books.refresh()
-        keys = [f"{owner}/{name}" for owner in sorted(holder_of(request).owners)]
-        while hooks := [hook for key in keys if (hook := books.get(Webhook, key))]:
-            rest = [cursor_key(hook) for hook in hooks]
-            for hook in hooks:
-                rest += [entry.key for entry in await awaited(books.records.changed(news_prefix(hook), 0))]
+        owners = sorted(it for it in holder_of(request).owners if owner in (None, it))
+        while hooks := [hook for it in owners if (hook := books.get(Webhook, f"{it}/{name}"))]:
+            if len(hooks) > 1:
+                raise Refused(
+                    f"owner: {' and '.join(owners)} each have a webhook called {name!r}; name one of them"
+                )
+            news = await awaited(books.records.changed(news_prefix(hooks[0]), 0))
+            rest = [cursor_key(hooks[0]), *(entry.key for entry in news)]
             await requests.require_waiting(request)
-            if await books.swap(*((hook, None) for hook in hooks), delete=rest, payer=holder_of(request)):
+            if await books.swap((hooks[0], None), delete=rest, payer=holder_of(request)):
                 return {"name": name}
         raise NotFound(f"you have no webhook called {name!r}")
 

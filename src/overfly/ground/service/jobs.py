@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
+from overfly.contacts.plan import ContactPlan
 from overfly.ground.network.calls import BUSY, UNSURE, Calls
 from overfly.ground.network.first_try import ThisTry
 from overfly.ground.network.membership import Membership
@@ -50,6 +51,7 @@ class JobService:
 
     _host: SiteHost
     fleet: Fleet
+    _contacts: ContactPlan
     _membership: Membership
     _calls: Calls
     _products: ProductStore
@@ -62,6 +64,10 @@ class JobService:
 
     def now(self) -> float:
         return self._host.now()
+
+    def fleet_at(self, time_s: float) -> Fleet:
+        """Return the fleet with the hardware that it had at a time."""
+        return self._contacts.almanac.roster(self.fleet, time_s)
 
     @answered
     async def submit(

@@ -14,6 +14,7 @@ from typing import NamedTuple
 from overfly.ground.sequencer.admission.usage import ANTENNAS, CROSSLINKS, PROCESSORS, Usage, Use
 from overfly.model.fleet import Fleet
 from overfly.model.job import CAPTURE, Job
+from overfly.model.places import place_of
 from overfly.orbits.sky import Sky
 
 FRACTION_OF_FREE = 0.25
@@ -23,8 +24,6 @@ So a lone analyst may reserve a fifth of it, and each of n analysts 1/(4 + n).
 """
 SPAN_S = 3 * 3600
 """Shares are measured over this long from a job's start, whatever its deadline."""
-PLACE_DEG = 5
-"""The size of the grid cells in which targets count as one place, since much the same overflights see them."""
 MAX_PLACES = 8
 """The share of camera time is checked for at most this many of a job's places, to bound the leader's work."""
 
@@ -70,7 +69,7 @@ class FairShare:
     def _shares(self, owner: str, job: Job, start_s: float) -> Iterator[Share]:
         for resource, pool, units in self._pools:
             yield _share(resource, units * SPAN_S, self._usage.of_pool(owner, pool, start_s, SPAN_S))
-        places = {(s.lat // PLACE_DEG, s.lon // PLACE_DEG): s for s in job.steps if s.op == CAPTURE}
+        places = {place_of(s.lat, s.lon): s for s in job.steps if s.op == CAPTURE}
         for found in self._sky.access_windows_of(
             list(places.values())[:MAX_PLACES], start_s, start_s + SPAN_S
         ):

@@ -12,4 +12,9 @@
 
 **Cost.** Intricate areas have larger commands and other outlines, so repeating such an order of an earlier release may get 409. After an area is redrawn, old outlines become boxes sooner.
 
-**Still open.** Beyond about 250 fields in a tile, 900 in a job or 5,000 in an order, fields are still merged. `test_thousands_of_fields_are_captured_without_the_ground_between_them` is expected to fail.
+**The second fix.** Beyond about 250 fields in a tile or 900 in a job, fields were still merged: the outlines of 2,025 fields had six times their ground. Widening now stops at 300 m, and at a fifth of the narrowest gap between two polygons, though 45 m is always allowed.
+A part whose outlines then do not fit in a job is halved, even within a tile, and an order that needs over 20,000 positions is refused.
+The tests are `test_thousands_of_fields_are_captured_without_the_ground_between_them`, `test_a_ragged_edge_is_never_widened_into_its_bays` and `test_more_fields_than_an_order_can_outline_are_refused`.
+
+**Its cost.** Such an area has more parts, and so more files. STAPI and `write_job`, which make one job, refuse it. A very ragged region that used to be rounded off by kilometres may be refused: a made-up coast of 9,300 km needed 17,926 positions.
+Polygons that are under about 90 m apart may still be joined.

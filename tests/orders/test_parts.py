@@ -16,7 +16,7 @@ from overfly.model.fleet_file import load_fleet
 from overfly.model.history import JobHistory, PlacedStep
 from overfly.model.job import CAPTURE, JobRecord, Sight
 from overfly.model.job_format import job_to_json, parse_job
-from overfly.orders.areas import tiles_of
+from overfly.orders.areas import TooLargeForOneJob, tiles_of
 from overfly.orders.geojson import parts_of
 from overfly.orders.parts import Cut, cut_into_parts, widened
 from overfly.orders.recipes import TILE_MB, Terms, job_over
@@ -102,6 +102,35 @@ def test_hundreds_of_fields_are_captured_without_the_ground_between_them(side: i
     for cuts in ([one_job], cut_into_parts(parts_of(area.__geo_interface__))):
         assert area.buffer(0.001).covers(captured(cuts)) and captured(cuts).covers(area)
         parse_job(job_to_json(job_over(cuts[0].tiles, "mosaic", Terms())), load_fleet(SMALL))
+
+
+@pytest.mark.parametrize(("side", "across_deg"), [(45, 0.5), (20, 0.15)])
+def test_thousands_of_fields_are_captured_without_the_ground_between_them(
+    side: int, across_deg: float
+) -> None:
+    area = fields(side, across_deg)
+    cuts = cut_into_parts(parts_of(area.__geo_interface__))
+    ground = captured(cuts)
+    assert ground.covers(area) and area.buffer(0.0027).covers(ground) and len(ground.geoms) == side**2
+    for cut in cuts:
+        _check_shape(json.dumps(job := job_to_json(job_over(cut.tiles, "change", Terms()))).encode())
+        parse_job(job, load_fleet(SMALL))
+    with pytest.raises(TooLargeForOneJob, match="too intricate for one job"):
+        tiles_of(area.__geo_interface__)
+
+
+def test_a_ragged_edge_is_never_widened_into_its_bays() -> None:
+    teeth = [shapely.box(20 + n / 50, 10, 20.002 + n / 50, 10.15) for n in range(9)]
+    comb = shapely.union_all([shapely.box(20, 10, 20.162, 10.01), *teeth])
+    sites = [shapely.Point(30 + n / 2 % 100, n // 200) for n in range(400)]
+    sites.append(shapely.box(-10, -10, -6, -6))  # So many tiles leave few positions for each.
+    ground = captured(cut_into_parts([comb, *sites])) & comb.envelope
+    assert ground.covers(comb) and comb.buffer(0.006).covers(ground)
+
+
+def test_more_fields_than_an_order_can_outline_are_refused() -> None:
+    with pytest.raises(InputError, match="outlines may have 20,000 positions"):
+        cut_into_parts(list(fields(72, 2).geoms))
 
 
 @pytest.mark.parametrize("is_redrawn", [False, True])

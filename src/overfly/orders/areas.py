@@ -4,16 +4,19 @@
   it touches.
 - Tiles are centred on the area and not on a world grid, so an area no larger than a tile needs only one.
 - A tile that polygons cover in part has their outline, and only that is captured. Points and lines take whole tiles.
+- An outline sheds positions by being widened, but never so far that it takes in the ground between two polygons.
 """
 
 import math
 from collections.abc import Iterator
+from functools import cache
 from os import PathLike
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 import shapely
+from numpy.typing import NDArray
 from shapely.affinity import translate
 from shapely.geometry.base import BaseGeometry
 
@@ -36,6 +39,10 @@ _MARGIN_DEG = 1e-5
 """An outline is widened by at least this, about a metre, so that rounding its positions loses nothing."""
 _USUAL_POSITIONS, _UNSEEN_DEG = 256, 2e-4
 """An outline has more positions than the first only if widening it by the second, about 20 m, does not shed them."""
+_NARROW_DEG, _WIDEST_DEG = 2 * _UNSEEN_DEG, 0.0027
+"""Any outline may be widened by the first, about 45 m. None is widened by more than the second, about 300 m."""
+_MARGINS_PER_GAP = 5
+"""The gap between two polygons stays open if it is so many margins wide. A sharp corner reaches out by two."""
 _SPLIT = "split it into several orders"
 
 
@@ -92,15 +99,29 @@ def outlined(
     most_positions: int = MAX_OUTLINE_POSITIONS,
     least_margin_deg: float = 0,
 ) -> list[Tile]:
-    """Return the tiles of one job, each with an outline of `parts` that has at most so many positions."""
+    """Return the tiles of one job, each with an outline of `parts` that has at most so many positions if it can."""
     most, margin_deg = min(most_positions, MAX_OUTLINE_POSITIONS), max(least_margin_deg, _MARGIN_DEG)
     outlines = [_outline(parts, tile, most, margin_deg) for tile in tiles]
-    needs = [sum(map(len, outline)) for outline in outlines]
-    most = fair_share(needs, _MAX_POSITIONS)
-    return [
-        tile._replace(outline=outline if need <= most else _outline(parts, tile, most, margin_deg))
-        for tile, outline, need in zip(tiles, outlines, needs, strict=True)
+    most = fair_share(list(map(positions_in, outlines)), _MAX_POSITIONS)
+    outlines = [
+        outline if positions_in(outline) <= most else _outline(parts, tile, most, margin_deg)
+        for tile, outline in zip(tiles, outlines, strict=True)
     ]
+    _check_positions(list(map(positions_in, outlines)))
+    return [tile._replace(outline=outline) for tile, outline in zip(tiles, outlines, strict=True)]
+
+
+def _check_positions(needs: list[int]) -> None:
+    """Raise TooLargeForOneJob unless a job may have tiles whose outlines have so many positions."""
+    if max(needs, default=0) > MAX_OUTLINE_POSITIONS or sum(needs) > _MAX_POSITIONS:
+        raise TooLargeForOneJob(
+            f"area: is too intricate for one job, whose outlines may have {_MAX_POSITIONS:,} positions, "
+            f"and {MAX_OUTLINE_POSITIONS:,} in a tile; {_SPLIT}"
+        )
+
+
+def positions_in(outline: Outline) -> int:
+    return sum(map(len, outline))
 
 
 def as_geojson(area: object) -> object:
@@ -117,7 +138,10 @@ def as_geojson(area: object) -> object:
 
 
 def _outline(parts: list[BaseGeometry], tile: Tile, most_positions: int, margin_deg: float) -> Outline:
-    """Return rings that enclose all that `parts` have in the tile, or none if the whole tile is wanted."""
+    """Return rings that enclose all that `parts` have in the tile, or none if the whole tile is wanted.
+
+    If no margin that is allowed brings them down to `most_positions`, they have as few as any gives.
+    """
     area, (west, _, east, _) = tile_bounds(tile.lat, tile.lon), shapely.total_bounds(parts)
     half_lon = (area.east - area.west) / 2
     lon = min((tile.lon + turn for turn in (-360, 0, 360)), key=lambda lon: max(west - lon, lon - east))
@@ -125,7 +149,15 @@ def _outline(parts: list[BaseGeometry], tile: Tile, most_positions: int, margin_
     touching = [part for part in parts if frame.intersects(part)]
     if {part.geom_type for part in touching} != {"Polygon"}:
         return ()
-    wanted = shapely.union_all(shapely.intersection(touching, frame))
+    apart = cache(lambda: _apart(touching))
+    widest_deg = cache(lambda: _widest_margin_deg(apart()))
+    if margin_deg > _NARROW_DEG:
+        margin_deg = min(margin_deg, widest_deg())
+    if 3 * len(touching) > _USUAL_POSITIONS:  # A ring has three positions, and each try takes long.
+        _check_positions([3 * len(apart())])
+        while 3 * len(apart()) > _USUAL_POSITIONS and margin_deg <= _UNSEEN_DEG:
+            margin_deg *= 2
+    wanted, tried = shapely.union_all(shapely.intersection(touching, frame)), list[Outline]()
     while True:
         # The outline is widened by more than it is then simplified, until it is simple enough and not too small.
         widened = _simplified(wanted, margin_deg / 4).buffer(margin_deg, join_style="mitre", mitre_limit=2)
@@ -133,13 +165,31 @@ def _outline(parts: list[BaseGeometry], tile: Tile, most_positions: int, margin_
             return ()
         ground = (_simplified(widened, margin_deg / 8) & frame).normalize()
         rings = [
-            np.round(ring.coords[:-1], 6).tolist() for ring in shapely.get_rings(shapely.get_parts(ground))
+            np.round(shapely.get_coordinates(ring)[:-1], 6)
+            for ring in shapely.get_rings(shapely.get_parts(ground))
         ]
         spans_deg = np.ptp(np.concatenate(rings), axis=0) if rings else [0]
         allowed = most_positions if margin_deg > _UNSEEN_DEG else min(most_positions, _USUAL_POSITIONS)
-        if sum(map(len, rings)) <= allowed and min(spans_deg) > 1.1 * MIN_OUTLINE_DEG:
-            return tuple(tuple((round(beside(x, 0), 6), y) for x, y in ring) for ring in rings)
         margin_deg *= 2
+        if min(spans_deg) > 1.1 * MIN_OUTLINE_DEG:
+            tried.append(tuple(tuple((round(beside(x, 0), 6), y) for x, y in it.tolist()) for it in rings))
+            if positions_in(tried[-1]) <= allowed:
+                return tried[-1]
+            if margin_deg > _NARROW_DEG and margin_deg > widest_deg():
+                _check_positions([positions_in(fewest := min(tried, key=positions_in))])
+                return fewest
+
+
+def _apart(polygons: list[BaseGeometry]) -> NDArray[np.object_]:
+    """Return some polygons with a narrow margin. Those that it joins have become one."""
+    widened = shapely.buffer(shapely.simplify(polygons, _UNSEEN_DEG / 2), _NARROW_DEG, join_style="bevel")
+    return np.asarray(shapely.get_parts(shapely.union_all(widened)))
+
+
+def _widest_margin_deg(apart: NDArray[np.object_]) -> float:
+    _, gaps_deg = shapely.STRtree(apart).query_nearest(apart, return_distance=True, exclusive=True)
+    gap_deg = gaps_deg.min(initial=math.inf) + 2 * _NARROW_DEG
+    return float(np.clip(gap_deg / _MARGINS_PER_GAP, _NARROW_DEG, _WIDEST_DEG))
 
 
 def _simplified(area: BaseGeometry, tolerance_deg: float) -> BaseGeometry:

@@ -2,6 +2,7 @@
 
 - Sites with more than a tile of empty ground between them are different parts, so each gets a product of its own.
 - Whatever is still too large is halved between two rows or columns of tiles, so that the cut costs no more tiles.
+- A part whose outlines are too intricate for one job is halved again, even within a tile.
 """
 
 import hashlib
@@ -18,7 +19,15 @@ from overfly.imaging.camera import window_of
 from overfly.imaging.grid import KM_PER_DEG, lon_stretch, union, wrap_lon
 from overfly.model.codec import Extensible
 from overfly.model.errors import InputError
-from overfly.orders.areas import PITCH_DEG, Tile, on_one_side, outlined, whole_tiles
+from overfly.orders.areas import (
+    PITCH_DEG,
+    Tile,
+    TooLargeForOneJob,
+    on_one_side,
+    outlined,
+    positions_in,
+    whole_tiles,
+)
 from overfly.orders.geojson import WGS_84, on_wgs_84
 from overfly.orders.recipes import TILE_MB
 
@@ -50,12 +59,25 @@ def cut_into_parts(shapes: list[BaseGeometry], tile_mb: float = TILE_MB) -> list
     groups, count = [], 0
     for group in _groups(on_one_side(shapes), _side(tile_mb)):
         groups.append((group, tiles := whole_tiles(group)))
-        if (count := count + len(tiles)) > MAX_ORDER_TILES or len(groups) > MAX_PARTS:
+        _check_size(count := count + len(tiles), len(groups))
+    cuts, positions = [], 0
+    for cut in (cut for group, tiles in groups for cut in _cuts(group, tiles, _MAX_POSITIONS // count)):
+        cuts.append(cut)
+        if (positions := positions + sum(positions_in(tile.outline) for tile in cut.tiles)) > _MAX_POSITIONS:
             raise InputError(
-                f"area: is too large; an order may have {MAX_ORDER_TILES:,} tiles of 20 km, in {MAX_PARTS} parts. "
-                "Split it into several orders"
+                f"area: is too intricate; an order's outlines may have {_MAX_POSITIONS:,} positions. "
+                "Simplify it, or split it into several orders"
             )
-    return [_cut(group, tiles, _MAX_POSITIONS // count) for group, tiles in groups]
+    _check_size(sum(len(cut.tiles) for cut in cuts), len(cuts))
+    return cuts
+
+
+def _check_size(tiles: int, parts: int) -> None:
+    if tiles > MAX_ORDER_TILES or parts > MAX_PARTS:
+        raise InputError(
+            f"area: is too large; an order may have {MAX_ORDER_TILES:,} tiles of 20 km, in {MAX_PARTS} parts. "
+            "Split it into several orders"
+        )
 
 
 def _side(tile_mb: float) -> int:
@@ -86,6 +108,15 @@ def _split(cut: Cut, side: int) -> Iterator[Cut]:
         west, south, east, north = (round(edge, 5) for edge in union(list(map(window_of, tiles))).bbox)
         share = sum(tile.share for tile in tiles) / sum(tile.share for tile in cut.tiles)
         yield Cut(tuple(tiles), (west, south, east, north), cut.area_km2 * share)
+
+
+def _cuts(shapes: list[BaseGeometry], tiles: list[Tile], positions_per_tile: int) -> Iterator[Cut]:
+    try:
+        yield _cut(shapes, tiles, positions_per_tile)
+    except TooLargeForOneJob:
+        sides = np.ptp(shapely.total_bounds(shapes).reshape(2, 2), axis=0)
+        for half in filter(None, _halved(shapes, int(sides.argmax()), sides.max() / 2, 1)):
+            yield from _cuts(half, whole_tiles(half), positions_per_tile)
 
 
 def _cut(shapes: list[BaseGeometry], tiles: list[Tile], positions_per_tile: int) -> Cut:

@@ -12,4 +12,4 @@
 
 **Tests.** `test_gaps_in_either_scene_mark_no_unchanged_fields` and `test_a_felling_is_marked_between_the_gaps_of_two_scenes` in `tests/imaging/test_change.py`.
 
-**Cost.** Two more fine readings for each pair of scenes and each grid. The edges of an earlier scene and of its gaps can leave a line of holes, and a standing order does not make up for a change that fell in them.
+**Cost.** Two more fine readings for each pair of scenes and each grid. The edges of an earlier scene and of its gaps can leave a line of holes, and a standing order does not make up for a change that fell in them. It [does](a-hole-in-a-change-counted-as-seen.md) for the gaps of the captured scene.

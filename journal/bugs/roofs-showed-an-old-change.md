@@ -23,5 +23,7 @@ The haze around clouds, which undid the attempt above, has [its own rule](change
 The rest lay on the scene's edge, where a job of one's own steps cut out partly covered pixels. A past that is made alike needs no such holes, and an ordered `change` already had none, so they are gone.
 The tests are `test_a_loss_shows_among_roofs_that_no_other_scene_has` and `test_small_clouds_with_hazy_edges_mark_no_unchanged_ground`.
 
-**Still open.** Roofs or sand in the captured scene leave no data. This was not tried, since the cloud mask cuts some of them out of the capture, and a later period could not know which.
+**Still open.** Roofs or sand in the captured scene leave no data. Among 5% of roofs, the cloud mask leaves 40% of a mosaic, and it cuts out wide sand altogether.
+In a trial without the search for blended cloud, `change` marked the loss on 34% of that ground. But that search is all that keeps small clouds from being marked, and it was not replaced:
+specks that another scene shares may lie under a cloud of that scene, and to add the present's specks to the past would weaken a real change until it read as none.
 `test_a_loss_shows_among_roofs_that_are_still_there` is expected to fail.

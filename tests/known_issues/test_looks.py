@@ -1,10 +1,8 @@
-"""Products that lack ground which was ordered, or have more."""
+"""Changes that `change` misses, or marks twice."""
 
 import random
 from pathlib import Path
 
-from overfly.orders.geojson import parts_of
-from overfly.orders.parts import cut_into_parts
 from overfly.orders.recipes import Terms
 from tests.imaging.test_change import (
     DARK_FOREST,
@@ -15,11 +13,11 @@ from tests.imaging.test_change import (
     marks,
     ordered,
     patches,
-    two_periods,
+    wrong_pixels,
 )
-from tests.imaging.test_imagery import CLOUD, FELLED, FOREST
+from tests.imaging.test_imagery import CLOUD, DAY_S, FELLED, FOREST
+from tests.imaging.test_withheld import GAP, PALE, all_over, periods
 from tests.known_issues.marks import known_issue_with_control, promised
-from tests.orders.test_parts import captured, fields
 
 
 @known_issue_with_control("roofs in the captured scene cannot be told from small clouds")
@@ -32,17 +30,27 @@ def test_a_loss_shows_among_roofs_that_are_still_there(tmp_path: Path, is_trigge
         assert marks(result).mean() > 0.1
 
 
-@known_issue_with_control("a pixel that was left out as possible haze counts as seen")
-def test_a_loss_with_just_the_colour_of_haze_is_marked(tmp_path: Path, is_triggered: bool) -> None:
-    first, second = two_periods(tmp_path, DARK_FOREST, (900, 1100, 900, 2800 if is_triggered else 2400))
+@known_issue_with_control("only the baseline's own scene is asked whether its pale ground was haze")
+def test_a_gain_from_just_the_colour_of_haze_is_marked(tmp_path: Path, is_triggered: bool) -> None:
+    pale = all_over(PALE if is_triggered else (900, 1100, 900, 2400))
+    fleet = fleet_with(tmp_path, on_2026_04_01=pale, on_2026_05_01=pale, on_2026_06_01=all_over(DARK_FOREST))
+    first, second = periods(fleet, 0, 1)
     with promised():
         assert (marks(first) | marks(second)).all()
 
 
-@known_issue_with_control("outlines are widened until a job has at most 4,096 positions")
-def test_thousands_of_fields_are_captured_without_the_ground_between_them(is_triggered: bool) -> None:
-    area = fields(45 if is_triggered else 10, 0.5)
-    ground = captured(cut_into_parts(parts_of(area.__geo_interface__)))
-    assert ground.covers(area)
+@known_issue_with_control("a pixel that lies partly in a gap counts as wholly seen, or as wholly unseen")
+def test_a_loss_on_the_edges_of_gaps_is_marked_once_through_an_edit(
+    tmp_path: Path, is_triggered: bool
+) -> None:
+    flawed = coloured(patches(1, 4, 0.3 * is_triggered), GAP, FELLED)
+    fleet = fleet_with(
+        tmp_path, on_2026_06_01=all_over(FOREST), on_2027_01_03=flawed, on_2027_01_06=all_over(FELLED)
+    )
+    draw, series, areas = random.Random(0), [], [box(10, 1, 10.15, 1.15), *[box(10, 1, 10.1, 1.1)] * 2]
+    results = [
+        ordered(fleet, it, Terms(), NOON_S + 3 * n * DAY_S, draw, series)[0] for n, it in enumerate(areas)
+    ]
+    assert results[-1].has_data.mean() > 0.5
     with promised():
-        assert area.buffer(0.0027).covers(ground)
+        assert wrong_pixels(results) == (0, 0)

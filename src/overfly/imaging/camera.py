@@ -32,6 +32,9 @@ class Earth(Protocol):
     def clouded(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
         """Return the pixels into which a capture of that time blends cloud, which no mask may then be able to find."""
 
+    def patched(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
+        """Return the pixels of which a capture of that time shows a part from an earlier scene than the rest."""
+
     def hidden(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
         """Return the pixels whose centres lie in the dark at that time, or under cloud that is no part of a scene."""
 

@@ -51,6 +51,7 @@ class Conditions:
         self._is_dark_at_night = fleet.weather is not None and fleet.weather.dark
         self.cloudless, self.earlier, self.tags = ground.cloudless, ground.earlier, ground.tags
         self.shown, self.clouded, self.as_of_s = ground.shown, ground.clouded, ground.as_of_s
+        self.patched = ground.patched
 
     @cached_property
     def _cover(self) -> CloudCover | None:

@@ -174,14 +174,17 @@ class Imager:
         context = Context(
             self._pixels(size_mb), self._earth, ground, unlit, self._averaged, known, self._retake
         )
-        result = replace(work(results, context), shots=shots)
+        made = work(results, context)
+        result = replace(made, shots=shots)
         if minds_grains and isinstance(result, Raster):
             result = _with_grains_noted(result, results)
         if op == "change" and product and isinstance(result, Raster):
             margin = margin_of(result.grid, [given for given in results if isinstance(given, Raster)])
-            result = replace(
-                result, shots=tuple(replace(it, margin=margin) if it.earlier else it for it in shots)
+            notes = {replace(it, withheld=""): it.withheld for it in made.shots}
+            noted = (
+                replace(it, margin=margin, withheld=notes.get(it, "")) if it.earlier else it for it in shots
             )
+            result = replace(result, shots=tuple(noted))
         making = making_after(op, context.pixels, makings, len(shots))
         return self._output(result, lineage_of(op, inputs), product, sparse=sparse, making=making)
 

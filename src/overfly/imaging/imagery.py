@@ -101,6 +101,12 @@ class Imagery:
             found |= is_on_top & (is_cloud(layer) | scene.blends_cloud(grid))
         return found
 
+    def patched(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
+        found = np.zeros((grid.height, grid.width), np.bool_)
+        for scene, _, is_on_top in self._on_top(grid, time_s):
+            found |= is_on_top & scene.has_gaps(grid)
+        return found & (self.earlier(grid, time_s) != 0) if found.any() else found
+
     def hidden(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
         return np.zeros((grid.height, grid.width), np.bool_)
 

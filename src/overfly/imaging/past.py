@@ -1,8 +1,9 @@
 """Finds the time with which `change` compares each pixel, and draws the ground of that time.
 
 A pixel's baseline is the last look that saw it. One rule, in `sight.py`, decides that for the present and for each
-look alike. So a look counts just where its own product had data, and a lasting change is marked once, by the first
-product that sees it. A pixel that no look saw keeps the baseline that it had in the first that covered it.
+look alike, and a product notes what it withheld besides. So a look counts just where its own product had data, or
+lacked only a usable past, and a lasting change is marked once, by the first product that sees it.
+A pixel that no look saw keeps the baseline that it had in the first that covered it.
 """
 
 import math
@@ -11,6 +12,7 @@ from functools import cache
 from itertools import product
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from overfly.imaging.camera import Earth, tile_bounds, window_of
@@ -20,7 +22,7 @@ from overfly.imaging.raster import Raster, Shot, Words, blank
 from overfly.imaging.rims import Borrowed
 from overfly.imaging.sight import Retake, Sky, grain_of, margin_of, overlays_of
 from overfly.imaging.windows import Box, centres, covered_by, part_of
-from overfly.model.job import Moment, Sight
+from overfly.model.job import DROPPED, Moment, Sight
 from overfly.model.job_format import MAX_LOOKS
 
 _STEEPEST_MARGIN = 4
@@ -62,6 +64,8 @@ class Past:
         self._sky = Sky(earth, minds_scenes=any(shot.earlier for shot in shots))
         self._overlays = cache(lambda sight: list(overlays_of(sight, grid)))
         self._is_ordered = ordered(grid, shots)
+        self.in_view = np.zeros(left_out.shape, np.bool_)
+        """The ordered pixels that the shots so far given to `erase_unseen` will have seen, unless they are withheld."""
         for shot in shots:
             for box in covered_by(shot, grid):
                 self._labels[box] = ~left_out[box]
@@ -72,11 +76,12 @@ class Past:
         grid, is_seen = self._grid, np.zeros(layer.shape, np.bool_)
         for shot in shots:
             for overlay in self._overlays(Sight(shot.lat, shot.lon, (), shot.outline)):
-                if layer[box := overlay.box].any() and not self._left_out[box].all():
+                if not self._left_out[box := overlay.box].all() and (shot.earlier or layer[box].any()):
                     is_its = overlay.covered | ~self._is_ordered[box]
                     is_seen[box] |= is_its & overlay.clear(self._sky, shot.time_s, self._margin)
         for box in (box for shot in shots for box in covered_by(shot, grid)):
             layer[box] *= is_seen[box] | self._left_out[box]
+            self.in_view[box] |= is_seen[box] & self._is_ordered[box] & ~self._left_out[box]
 
     def turn_to_unsure_looks(self) -> NDArray[np.bool_]:
         """From now on, compare each pixel with a later look that may have seen it. Return the pixels that have one."""
@@ -98,14 +103,19 @@ class Past:
         boxes = [(shot.earlier, box) for shot in self._shots for box in covered_by(shot, self._grid)]
         for earlier, box in boxes:
             unseen[box] = self._label(earlier.beyond) if earlier and earlier.beyond else 1
+        notes: dict[object, str] = {}
         for time_s, sight, baseline, is_cut in sorted(self._looks(), key=lambda look: -look[0]):
+            scene = sight.lat, sight.lon, sight.pixels, self._earth.as_of_s(time_s)
+            if sight.withheld == DROPPED:
+                sight = replace(sight, withheld=notes.get(scene, ""))
+            notes[scene] = sight.withheld
             for overlay in self._overlays(sight):
                 if (is_open := overlay.covered & (labels[box := overlay.box] == 1)).any():
                     label = self._label(_Seen(self._earth.as_of_s(time_s)))
                     is_seen = overlay.in_mosaic(self._retake, time_s) if self._retake else None
                     if is_seen is None:
                         margin = sight.margin or max(self._margin, 0 if is_cut else _STEEPEST_MARGIN)
-                        is_seen = overlay.clear(self._sky, time_s, margin)
+                        is_seen = overlay.clear(self._sky, time_s, margin) & ~overlay.withheld
                         if not is_cut:
                             is_unsure = is_open & ~is_seen & overlay.partly_clear(self._sky, time_s)
                             self._unsure[box][is_unsure & (self._unsure[box] == 0)] = label

@@ -42,7 +42,7 @@ def captures_in(product: bytes) -> tuple[Sight, ...]:
         pixels = None if shown.is_detections else (*astuple(shown.bounds), shown.width, shown.height)
         captures = [
             {"lat": it.lat, "lon": it.lon, "times_s": [it.time_s], "pixels": pixels, "margin": it.margin}
-            | {"view": None if it.margin else (it.off_nadir_deg, it.azimuth_deg)}
+            | {"view": None if it.margin else (it.off_nadir_deg, it.azimuth_deg), "withheld": it.withheld}
             for it in shown.shots[:MAX_STEPS]
         ]
         return msgspec.convert(captures, tuple[Sight, ...])

@@ -44,6 +44,8 @@ class Shot(Struct, frozen=True, omit_defaults=True):
     """As in the capture's `Step`."""
     margin: int | None = None
     """As in `Sight`. The product of a `change` notes it, if the capture has `earlier`."""
+    withheld: str = ""
+    """As in `Sight`, and noted with `margin`. See `withheld.py`."""
 
 
 class Band(Struct, frozen=True, array_like=True):

@@ -1,7 +1,8 @@
 """Decides what a look saw: the ground that it covered, by daylight and clear of cloud, in its own product's pixels.
 
 `change` cuts its product to just that, and notes there what the rule was given. A later job has those notes as the
-look's `Sight`. So it finds the same ground, whatever its own area, resolution and view.
+look's `Sight`. So it finds the same ground, whatever its own area, resolution and view. The few
+pixels that pass the rule and still have no data are noted one by one: see `withheld.py`.
 
 A mosaic is not cut by that rule, so its tile is made again to see where it had data. Of any other product, it is
 unsure whether it showed the ground beside cloud.
@@ -22,6 +23,7 @@ from overfly.imaging.raster import Raster, blank
 from overfly.imaging.vegetation import summed
 from overfly.imaging.warp import paint
 from overfly.imaging.windows import Box, boxes_of, centres, part_of
+from overfly.imaging.withheld import is_withheld
 from overfly.model.job import WIDEST_MARGIN, Sight
 
 _SAMPLE_DEG, _MOST_SAMPLES = 0.001, 4
@@ -103,11 +105,15 @@ class Overlay:
         step = math.ceil(max(math.sqrt(height * width / affordable), max(height, width) / affordable))
         self._part = own.window(top, left, 1, 1).window(0, 0, -(-height // step), -(-width // step), step)
         self._places, self._step = ((down - top) // step, (across - left) // step), step
-        self._affordable = affordable
+        self._affordable, self._own_places = affordable, (down, across)
 
     @cached_property
     def covered(self) -> NDArray[np.bool_]:
         return np.asarray(ordered(self._part, [self._sight])[self._places] & self._is_on_it)
+
+    @cached_property
+    def withheld(self) -> NDArray[np.bool_]:
+        return is_withheld(self._sight.withheld if _grid_of(self._sight) else "", *self._own_places)
 
     def clear(self, sky: Sky, time_s: float, margin: int) -> NDArray[np.bool_]:
         return np.asarray(sky.clear(self._part, time_s, -(-margin // self._step))[self._places])

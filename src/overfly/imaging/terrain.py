@@ -82,6 +82,9 @@ class Terrain:
         """Each pixel shows one point, so nothing is blended."""
         return np.zeros((grid.height, grid.width), np.bool_)
 
+    def patched(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
+        return np.zeros((grid.height, grid.width), np.bool_)
+
     def hidden(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
         """Cloud adds to blue, and its shadow does not."""
         return as_pixels(self.seen(grid, time_s))[..., 2] > as_pixels(self.cloudless(grid, time_s))[..., 2]

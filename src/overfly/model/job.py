@@ -37,6 +37,8 @@ Baselines = tuple[tuple[float, float, float], ...]
 Ring = Annotated[tuple[tuple[Longitude, Latitude], ...], Meta(min_length=3)]
 PastTime = Annotated[float, Meta(ge=-1e10, le=1e10)]
 WIDEST_MARGIN = 8
+LONGEST_WITHHELD = 8192
+DROPPED = "dropped"
 _Edge = Annotated[float, Meta(ge=-720, le=720)]
 _Side = Annotated[int, Meta(ge=1, le=2**31)]
 
@@ -81,6 +83,11 @@ class Sight(Extensible, frozen=True, omit_defaults=True):
     """The size of each, if their product is a mosaic of the recipe's steps. With `view`, that can be made again."""
     same_outline: bool = False
     """Whether `outline` is left out, since it is that of the capture which carries this sight."""
+    withheld: Annotated[str, Meta(max_length=LONGEST_WITHHELD)] = ""
+    """The pixels that were in clear view and that their products could not judge, as each product notes them.
+
+    It is `dropped` if the job had no room for the note. That of a later look at the same scene then stands for it.
+    """
 
     def within(self, outline: Outline) -> "Sight":
         """Return this sight with its outline, given that of the capture which carries it."""

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from msgspec.structs import replace
 
 from overfly.model.history import JobHistory
-from overfly.model.job import CAPTURE, Earlier, Moment, Outline, Sight, beside
+from overfly.model.job import CAPTURE, DROPPED, LONGEST_WITHHELD, Earlier, Moment, Outline, Sight, beside
 from overfly.model.job_format import MAX_LOOKS, MAX_SIGHT_POSITIONS, MAX_VALUES
 from overfly.orders.budget import fair_share
 
@@ -20,6 +20,8 @@ if TYPE_CHECKING:
 
 _VALUES_PER_TILE, _VALUES_PER_LOOK, _VALUES_PER_SIGHT, _VALUES_PER_POSITION = 36, 5, 36, 10 / 3
 """The most values that each adds to a job's JSON. Those of a sight allow for a box as its outline."""
+_WITHHELD_IN_A_TILE, _WITHHELD_IN_A_JOB = 4 * LONGEST_WITHHELD, 16 * LONGEST_WITHHELD
+"""The greatest length of all the notes of withheld pixels that a tile carries, and that a job does."""
 
 
 class Look(NamedTuple):
@@ -66,19 +68,36 @@ def shared_out(looks: Mapping[Look, Sight | None], tiles: Sequence["Tile"]) -> I
     under = {tile: list(_under(tile, windows)) if looks else [] for tile in tiles}
     pairs = ((remoteness(tile, look), look, tile) for tile in tiles for look in under[tile])
     nearest = {look: tile for _, look, tile in sorted(pairs, key=itemgetter(0), reverse=True)}
-    shares = []
+    latest = {}
     for tile in tiles:
         own = [look for look in under[tile] if nearest[look] == tile] or under[tile]
-        latest = sorted(own, key=attrgetter("time_s"))[-MAX_LOOKS:]
-        sights = gathered({look: looks[look] for look in latest})
-        shares.append(Earlier(tuple(latest), sights=tuple(_carried_by(tile, sight) for sight in sights)))
-    needs = [_positions(share.sights) for share in shares]
-    values = _VALUES_PER_TILE * (len(tiles) + 1) + sum(
-        _VALUES_PER_LOOK * len(share.looks) + _VALUES_PER_SIGHT * len(share.sights) for share in shares
-    )
-    spare = (MAX_VALUES - values) / _VALUES_PER_POSITION - _positions(tiles)
-    most = min(fair_share(needs, spare), MAX_SIGHT_POSITIONS)
+        latest[tile] = {look: looks[look] for look in sorted(own, key=attrgetter("time_s"))[-MAX_LOOKS:]}
+    longest = min(_WITHHELD_IN_A_JOB // max(len(tiles), 1), _WITHHELD_IN_A_TILE)
+    # Each note of withheld pixels takes a sight of its own. Those of old looks are the first to make room.
+    for notes in (MAX_LOOKS >> halved for halved in range(MAX_LOOKS.bit_length() + 1)):
+        shares = [_share(tile, latest[tile], notes, longest) for tile in tiles]
+        needs = [_positions(share.sights) for share in shares]
+        values = _VALUES_PER_TILE * (len(tiles) + 1) + sum(
+            _VALUES_PER_LOOK * len(share.looks) + _VALUES_PER_SIGHT * len(share.sights) for share in shares
+        )
+        spare = (MAX_VALUES - values) / _VALUES_PER_POSITION - _positions(tiles)
+        most = min(fair_share(needs, spare), MAX_SIGHT_POSITIONS)
+        if spare >= 0 and most >= max(needs, default=0):
+            break
     return (replace(share, sights=tuple(_affordable(share.sights, most))) for share in shares)
+
+
+def _share(tile: "Tile", looks: Mapping[Look, Sight | None], notes: int, longest: int) -> Earlier:
+    """Return what a tile carries of its looks. The latest keep so many notes, of at most that length in all."""
+    kept, carried = set[Sight](), dict(looks)
+    for look, sight in reversed(list(looks.items())):
+        if sight and sight.withheld and (timeless := replace(sight, times_s=())) not in kept:
+            longest -= len(sight.withheld)
+            if len(kept) < notes and longest >= 0 and sight.withheld != DROPPED:
+                kept.add(timeless)
+            else:
+                carried[look] = replace(sight, withheld=DROPPED if kept else "")
+    return Earlier(tuple(looks), sights=tuple(_carried_by(tile, sight) for sight in gathered(carried)))
 
 
 def _carried_by(tile: "Tile", sight: Sight) -> Sight:

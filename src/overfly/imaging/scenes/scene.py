@@ -29,6 +29,7 @@ from overfly.imaging.scenes.header import Header, Unsettled
 from overfly.imaging.scenes.resampling import affine_of, averaged, reach_of_a_mean
 from overfly.imaging.scenes.values import DTYPES, check_alpha, check_values, coding_of
 from overfly.imaging.scenes.views import views_of
+from overfly.imaging.shares import as_shares
 from overfly.imaging.vegetation import CHANGE_THRESHOLD
 from overfly.model.errors import InputError, OverflyError, SceneUnreadable
 from overfly.model.fleet import SceneKeys
@@ -184,6 +185,12 @@ class Scene:
             return np.zeros((grid.height, grid.width), np.bool_)
         clear = averaged(replace(fine, pixels=as_pixels(fine.words * ~cloud)), grid)
         return np.where(clear == 0, True, abs(_ndvi(clear) - _ndvi(averaged(fine, grid))) > _MOST_BLENDED)
+
+    def has_gaps(self, grid: Grid) -> NDArray[np.bool_]:
+        """Return the pixels of `read` for a part of which the scene has no data."""
+        if not (finer := self.finer(grid)) or (fine := self.read(finer)).has_data.all():
+            return np.zeros((grid.height, grid.width), np.bool_)
+        return averaged(replace(fine, pixels=as_pixels(as_shares(fine.has_data))), grid) & 255 < 255
 
     def check_infrared(self) -> None:
         """Raise OverflyError unless the scene has the near infrared that a vegetation index needs."""

@@ -15,4 +15,4 @@ Of 19,976 random pairs of made-up colours of forest and bare ground, the old rul
 
 **Cost.** Haze or smoke that brightens red but hardly near infrared is marked as a change.
 
-Two scenes cannot tell haze from a real change that has its colour in all four bands. [A third can](a-hole-in-a-change-counted-as-seen.md).
+**Still open.** Two scenes cannot tell haze from a real change that has its colour in all four bands. Such a loss is not marked, but [no longer reads as no change](a-hole-in-a-change-counted-as-seen.md) later. See `test_a_loss_with_just_the_colour_of_haze_is_marked` in `tests/known_issues/test_looks.py`.

@@ -8,14 +8,15 @@
 
 **Fix.** The product notes the pixels that were in clear view and that it could not judge (`imaging/withheld.py`). The note goes into the look's `Sight`, and those pixels keep their baseline.
 A hole is not noted if the baseline is to blame, as when there is none or it may be hazy, since that hole would then last for ever. Nor is one that noise explains.
-A loss with the colour of haze is marked once the scene before the captured one has it too.
+
+**A failed attempt.** A loss with the colour of haze was marked once two scenes in a row showed it alike. On unchanged forest under patchy haze in each scene, that marked 145 to 366 of 4,160 pixels in a period, so it was taken out.
 
 **Not taken.** A wider margin around all specks would take most of a town's data. To make each earlier product again would cost a `change` up to 64 times its work.
-To mark such a loss in the second period over the same scene would mark all haze too, since the two have the same pixels.
+To mark a loss with the colour of haze in the second period over the same scene would mark all haze too, since the two have the same pixels.
 
 **Tests.** `tests/imaging/test_withheld.py`. In twelve random series over scenes with specks and gaps, 3,194 pixels denied a felling before the fix and 114 after it. Those that repeated one fell from 10 to 1.
 
-**Cost.** `Sight` and `Shot` have a new optional field, and a job may carry 128 kB of notes. If a note is too long, the product has no data in whole blocks. Haze that is equally thick in two scenes in a row is marked as a loss.
+**Cost.** `Sight` and `Shot` have a new optional field, and a job may carry 128 kB of notes. If a note is too long, the product has no data in whole blocks.
 
 **Still open.** A pixel that lies partly in a scene's gap counts as wholly seen or wholly unseen, so some change there is still missed or repeated, mostly after an edit.
-A gain from ground with the colour of haze is never marked. With one earlier scene nothing can tell it from haze that has lifted, and older scenes are not asked. Both are in `tests/known_issues/test_looks.py`.
+A loss to the colour of haze has no data for as long as the ground keeps that colour. A gain from it reads as no data, and then as no change. With one earlier scene nothing can tell it from haze that has lifted, and older scenes are not asked. All three are in `tests/known_issues/test_looks.py`.

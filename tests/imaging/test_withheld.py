@@ -53,8 +53,8 @@ def verdicts(results: list[Raster]) -> list[str]:
     return [names.get((it.has_data.mean(), marks(it).mean()), "mixed") for it in results]
 
 
-def test_a_loss_with_just_the_colour_of_haze_is_marked_once_a_second_scene_shows_it(tmp_path: Path) -> None:
-    scenes = {"on_2026_05_01": DARK_FOREST, "on_2026_06_01": PALE, "on_2027_01_06": PALE}
+def test_a_loss_with_just_the_colour_of_haze_is_never_denied(tmp_path: Path) -> None:
+    scenes = {"on_2026_05_01": DARK_FOREST, "on_2026_06_01": PALE, "on_2027_01_06": FELLED}
     fleet = fleet_with(tmp_path, **{name: all_over(colour) for name, colour in scenes.items()})
     assert verdicts(periods(fleet, 0, 1, 2, 3)) == ["no data", "no data", "marked", "no change"]
 
@@ -76,8 +76,8 @@ def test_looks_whose_notes_found_no_room_go_by_a_later_note_of_their_scene(
     assert marks(last)[~np.any([it.has_data for it in earlier], axis=0)].mean() > 0.95
 
 
-@pytest.mark.parametrize("opacity", [0, 0.05])
-def test_haze_that_lifts_or_thins_marks_nothing(tmp_path: Path, opacity: float) -> None:
+@pytest.mark.parametrize("opacity", [0, 0.05, 0.1])
+def test_haze_that_lifts_thins_or_stays_marks_nothing(tmp_path: Path, opacity: float) -> None:
     hazy, later = (tuple(np.average([DARK_FOREST, CLOUD], 0, (1 - it, it))) for it in (0.1, opacity))
     scenes = {"on_2026_05_01": DARK_FOREST, "on_2026_06_01": hazy, "on_2027_01_05": later}
     fleet = fleet_with(tmp_path, **{name: all_over(colour) for name, colour in scenes.items()})

@@ -13,6 +13,7 @@ from tests.imaging.test_change import (
     marks,
     ordered,
     patches,
+    two_periods,
     wrong_pixels,
 )
 from tests.imaging.test_imagery import CLOUD, DAY_S, FELLED, FOREST
@@ -28,6 +29,13 @@ def test_a_loss_shows_among_roofs_that_are_still_there(tmp_path: Path, is_trigge
     result, _ = ordered(fleet, box(10, 1, 10.15, 1.15), Terms(), NOON_S, random.Random(0))
     with promised():
         assert marks(result).mean() > 0.1
+
+
+@known_issue_with_control("two scenes cannot tell haze from a loss of its colour, and haze may come back")
+def test_a_loss_with_just_the_colour_of_haze_is_marked(tmp_path: Path, is_triggered: bool) -> None:
+    first, second = two_periods(tmp_path, DARK_FOREST, (900, 1100, 900, 2800 if is_triggered else 2400))
+    with promised():
+        assert (marks(first) | marks(second)).all()
 
 
 @known_issue_with_control("only the baseline's own scene is asked whether its pale ground was haze")

@@ -210,52 +210,38 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
         after[window][pixels & ~is_alike[window]] = 0
     # Only scenes have haze of their own. All other cloud is known, and has been cut out.
     compared = _compare(before, after, has_haze := context.averaged is not None)
-    boxes = {shot: list(covered_by(shot, grid)) for raster in inputs for shot in raster.shots}
+    boxes = {it: list(covered_by(it, grid)) for raster in inputs for it in raster.shots if it.earlier}
     is_open = np.zeros(after.shape, np.bool_)
     for shot, box in ((shot, box) for shot, its in boxes.items() for box in its):
         if (holes := past.in_view[box] & (compared[box] == 0)).any():
-            pictures = [np.array(it[box]) for it in (drawn, before, after)]
-            lasting, unjudged = _holes_judged(holes, pictures, part_of(grid, *box), shot, context.earth)
-            np.copyto(compared[box], lasting, where=holes)
-            is_open[box] = (is_open[box] | unjudged) & (compared[box] == 0)
+            pictures = drawn[box], before[box], after[box]
+            is_open[box] |= _left_open(holes, *pictures, part_of(grid, *box), shot, context.earth)
     if (is_unsure := past.turn_to_unsure_looks()).any():
         look_back(past.drawn())
         otherwise = _compare(before, after, has_haze)
         compared[is_unsure] *= _verdicts(compared[is_unsure]) == _verdicts(otherwise[is_unsure])
-    notes = withhold(compared, is_open, {shot: its for shot, its in boxes.items() if shot.earlier})
+    notes = withhold(compared, is_open, boxes)
     noted = tuple(replace(shot, withheld=note) for shot, note in notes.items())
     return Raster(as_pixels(compared), grid, area, VEGETATION_CHANGE, noted, scale=1 / 128, offset=-1.0)
 
 
-def _holes_judged(
-    holes: NDArray[np.bool_], pictures: Sequence[Words], grid: Grid, shot: Shot, earth: Earth
-) -> tuple[Words, NDArray[np.bool_]]:
-    """Return the picture of those `holes` that only seemed to be haze, and the ones that a later look may judge.
+def _left_open(
+    holes: NDArray[np.bool_], drawn: Words, before: Words, after: Words, grid: Grid, shot: Shot, earth: Earth
+) -> NDArray[np.bool_]:
+    """Return the `holes` that a later look may judge: the present was spoilt there, may be hazy, or has a gap.
 
-    Haze passes, so a loss is real if the scene before the present one had it already.
-    A later look cannot do better if the baseline is to blame for a hole. The present then becomes the baseline.
+    A later look cannot do better where the baseline is to blame. The present then becomes the baseline.
     """
-    drawn, before, after = pictures  # The past as drawn on the grid, the past as compared, and the present.
-    plain, lasting = _compare(before, after, False), blank(grid)
-    if (is_pale := holes & (_verdicts(plain) == -1)).any():
-        previous = earth.earlier(grid, shot.time_s, shot.time_s)
-        was_lost = _verdicts(_compare(drawn, previous, False)) == -1
-        is_steady = abs(_gains(_compare(previous, after, False))) < CHANGE_THRESHOLD / 2
-        np.copyto(lasting, plain, where=is_pale & was_lost & is_steady)
-    unjudged = is_pale | (holes & (after == 0) & (drawn != 0))
-    if shot.earlier and (has_no_past := holes & (drawn == 0)).any():
-        unjudged |= has_no_past & earth.patched(grid, shot.time_s)
-    return lasting, unjudged
-
-
-def _gains(compared: Words) -> NDArray[np.int64]:
-    """Return the differences of the vegetation index, in 256ths. A pixel without data has -256."""
-    return 2 * (compared >> 24).astype(np.int64) - 256
+    is_paler = _verdicts(_compare(np.array(before), np.array(after), False)) == -1
+    found = holes & (is_paler | ((after == 0) & (drawn != 0)))
+    if (has_no_past := holes & (drawn == 0)).any():
+        found |= has_no_past & earth.patched(grid, shot.time_s)
+    return np.asarray(found)
 
 
 def _verdicts(compared: Words) -> NDArray[np.int64]:
     """Return 1 for a gain, -1 for a loss, 0 for no change, and 2 for no data."""
-    gains = _gains(compared)
+    gains = 2 * (compared >> 24).astype(np.int64) - 256
     return np.where(compared == 0, 2, np.sign(gains) * (abs(gains) >= CHANGE_THRESHOLD))
 
 

@@ -30,6 +30,7 @@ from overfly.imaging.sight import Retake
 from overfly.imaging.vegetation import CHANGE_THRESHOLD, is_within_noise, may_be_haze, unresolved, vegetation
 from overfly.imaging.warp import paint, resample
 from overfly.imaging.windows import Box, boxes_of, covered_by, part_of
+from overfly.imaging.withheld import withhold
 from overfly.model.job import CLOUD_MASK
 
 VEGETATION_CHANGE = "vegetation change"
@@ -155,6 +156,8 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
     Where the views of two captures may explain a difference, the earlier one's ground goes that way too.
     Where the two sides cannot be made alike, a difference that their blur may explain is a hole: see `_unresolved`.
     Where it is unsure which look last saw a pixel, that has data only if both give the same verdict.
+
+    The result's `shots` are those that have pixels to note as `withheld`, each with its note.
     """
     area = union([raster.area for raster in inputs])
     grid = context.grid_over(area)
@@ -207,11 +210,33 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
         after[window][pixels & ~is_alike[window]] = 0
     # Only scenes have haze of their own. All other cloud is known, and has been cut out.
     compared = _compare(before, after, has_haze := context.averaged is not None)
+    boxes = {it: list(covered_by(it, grid)) for raster in inputs for it in raster.shots if it.earlier}
+    is_open = np.zeros(after.shape, np.bool_)
+    for shot, box in ((shot, box) for shot, its in boxes.items() for box in its):
+        if (holes := past.in_view[box] & (compared[box] == 0)).any():
+            pictures = drawn[box], before[box], after[box]
+            is_open[box] |= _left_open(holes, *pictures, part_of(grid, *box), shot, context.earth)
     if (is_unsure := past.turn_to_unsure_looks()).any():
         look_back(past.drawn())
         otherwise = _compare(before, after, has_haze)
         compared[is_unsure] *= _verdicts(compared[is_unsure]) == _verdicts(otherwise[is_unsure])
-    return Raster(as_pixels(compared), grid, area, VEGETATION_CHANGE, scale=1 / 128, offset=-1.0)
+    notes = withhold(compared, is_open, boxes)
+    noted = tuple(replace(shot, withheld=note) for shot, note in notes.items())
+    return Raster(as_pixels(compared), grid, area, VEGETATION_CHANGE, noted, scale=1 / 128, offset=-1.0)
+
+
+def _left_open(
+    holes: NDArray[np.bool_], drawn: Words, before: Words, after: Words, grid: Grid, shot: Shot, earth: Earth
+) -> NDArray[np.bool_]:
+    """Return the `holes` that a later look may judge: the present was spoilt there, may be hazy, or has a gap.
+
+    A later look cannot do better where the baseline is to blame. The present then becomes the baseline.
+    """
+    is_paler = _verdicts(_compare(np.array(before), np.array(after), False)) == -1
+    found = holes & (is_paler | ((after == 0) & (drawn != 0)))
+    if (has_no_past := holes & (drawn == 0)).any():
+        found |= has_no_past & earth.patched(grid, shot.time_s)
+    return np.asarray(found)
 
 
 def _verdicts(compared: Words) -> NDArray[np.int64]:

@@ -6,7 +6,6 @@ from tests.known_issues.marks import BrokenPromise, promised
 from tests.swarm.test_swarm import problems
 
 SEEDS = {
-    "a product at two sites waits while a slow planner repairs its job": 100000305306264,
     "a copy waits while one site is lost and another stands still": 2010304098,
     "a delivery over limited lines is held up, and no cause is logged": 45307554,
 }

@@ -6,10 +6,16 @@ from unittest.mock import Mock
 
 import pytest
 
+from overfly.dtn.store import Store
 from overfly.ground.records.schema import JOB
+from overfly.model.errors import Unreadable
 from overfly.model.messages import Poll
+from overfly.model.plan import Output
 from overfly.model.principal import FIRST_OPERATOR
+from overfly.satellite.worker import SWEEP_S
+from tests.pieces import cut
 from tests.simulation.stage import chain
+from tests.simulation.test_ground_processing import two_tiles
 from tests.simulation.test_quotas import Services, later, outcomes
 from tests.simulation.test_shards import owner
 from tests.swarm.trial import Trial
@@ -131,6 +137,42 @@ def test_nothing_expires_at_a_station_while_its_clock_is_far_ahead(stage: Skewed
     for _ in range(40):
         assert store.expiry_clock() <= stage.now_s
         stage.run(0.1)
+
+
+def cut_off_with_a_clock_two_days_ahead(stage: Skewed, station: str, for_s: float) -> None:
+    stage.isolate(station, for_s=for_s)
+    stage.run(5)
+    stage.clocks.ahead_s[station] = 48 * 3600
+    stage.run(for_s - 10)
+
+
+@pytest.mark.parametrize("which", [1, -1], ids=["site", "plain station"])
+def test_a_station_that_is_cut_off_deletes_no_unreadable_piece_by_a_clock_that_is_ahead(
+    stage: Skewed, monkeypatch: pytest.MonkeyPatch, which: int
+) -> None:
+    station = stage.world.fleet.stations[which].name
+    machine = stage.world.machines[station]
+    [(piece, data)] = cut(Output("x", "cap", 1), b"1", 1, 10, {}, 9e4)
+    held = machine.core.store.take(piece, data, "s-000")
+    monkeypatch.setattr("overfly.dtn.store.UNREADABLE_S", 0)
+    monkeypatch.setattr("overfly.dtn.store.UNREADABLE_WALL_S", 1)
+    monkeypatch.setattr(Store, "_checked", Mock(side_effect=Unreadable("Input/output error")))
+    machine.core.store.read(held)
+    stage.until("set_aside")
+    cut_off_with_a_clock_two_days_ahead(stage, station, 60)
+    assert not stage.all("released", job="x")
+    assert machine.core.store.read_unchecked(held) == data
+
+
+def test_a_station_that_is_cut_off_drops_no_step_by_a_clock_that_is_ahead(tmp_path: Path) -> None:
+    stage = Skewed(tmp_path, shape="ground")
+    stage.submit(FIRST_OPERATOR, [two_tiles() | {"not_before_s": 7200}])
+    [station] = (task.node for task in stage.plan("a").tasks if task.output.step == "join")
+    core = stage.world.machines[station].core
+    stage.run(10)
+    assert "a" in core.jobs()
+    cut_off_with_a_clock_two_days_ahead(stage, station, 2 * SWEEP_S)
+    assert "a" in core.jobs()
 
 
 def test_a_small_jump_of_the_leaders_clock_costs_no_shard_at_any_phase(stage: Skewed) -> None:

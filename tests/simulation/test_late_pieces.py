@@ -167,3 +167,28 @@ def test_a_slow_piece_goes_when_its_job_ends(tmp_path: Path) -> None:
     assert has_late_pieces(machine)
     machine.core.store.release_job(JobId("x", X.era))
     assert not has_late_pieces(machine)
+
+
+@pytest.mark.parametrize("shape", ["five-sites", "ground"])
+@pytest.mark.parametrize("has_ended", [False, True], ids=["before the end", "after it"])
+def test_a_station_that_has_only_a_slow_piece_of_a_product_hears_that_its_job_has_ended(
+    tmp_path: Path, shape: str, has_ended: bool
+) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=1200), shape=shape)
+    stage.until("booked")
+    [(piece, data)] = cut(stage.plan("a").tasks[-1].output, b"1", 1, 10, {}, 9e4, is_product=True)
+    if has_ended:
+        stage.until("archived")
+    machines = [stage.world.machines[station.name] for station in stage.world.fleet.stations]
+    for machine in machines:
+        machine.store_deadline_s = lambda _: -1
+        machine.core.store.take(piece, data, "s-000", closes_s=stage.now_s + 600)
+        del machine.store_deadline_s
+    assert all(map(has_late_pieces, machines))
+    stage.run(600)
+    if not has_ended:
+        assert all(map(has_late_pieces, machines))
+        stage.until("delivered")
+        stage.run(600)
+    assert not any(map(has_late_pieces, machines))
+    assert stage.ask(stage.leader(), "product", "a").code == 200

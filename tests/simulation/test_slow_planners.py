@@ -320,3 +320,47 @@ def test_a_refusal_that_one_client_of_a_job_has_heard_does_not_restart_the_time_
     assert answer(stage, sites[1].submit(job, FIRST_OPERATOR)).code == (201 if clients == 1 else 409)
     stage.run(PATIENCE_WALL_S * stage.world.timeline.speed)
     assert answer(stage, sites[1].submit(job, FIRST_OPERATOR)).record
+
+
+def repair_slowly_and_for_nothing(stage: Stage, patch: Patch, for_s: float) -> list[str]:
+    """Have job `a` repaired for a satellite that is back in time. Return the jobs that planners take from now on."""
+    planned: list[str] = []
+
+    def duration_s(_: SimulatedPlanners, request: PlanRequest) -> float:
+        planned.append(request.job.key)
+        return for_s
+
+    patch.setattr(SimulatedPlanners, "duration_s", duration_s)
+    stage.strike("pause", stage.plan("a").tasks[0].node, for_s=2400)
+    stage.until("failure", kind="plan_broken")
+    return planned
+
+
+@pytest.mark.parametrize("policy", ["", "shards.count = 2"])
+def test_a_job_is_delivered_while_a_planner_is_still_at_its_repair(
+    tmp_path: Path, monkeypatch: Patch, policy: str
+) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=6000, deadline_s=43_200), policy=policy)
+    expected_s = stage.until("booked")["expected_s"]
+    stage.run(600)
+    planned = repair_slowly_and_for_nothing(stage, monkeypatch, expected_s + 3600)
+    assert stage.until("delivered")["t"] < expected_s + 60
+    stage.run(expected_s + 3600)
+    assert planned == ["a"] and not stage.all("replanned")
+    assert not stage.ground_control.sequencer.committer.unsaved
+    stage.keeps_every_promise()
+
+
+def test_a_job_is_delivered_while_its_repair_waits_for_a_planner_and_then_takes_none(
+    tmp_path: Path, monkeypatch: Patch
+) -> None:
+    slow = (chain(f"slow{i}", deadline_s=12 * 3600) for i in range(POLICY.min_workers))
+    stage = Stage(tmp_path, chain(not_before_s=6000, deadline_s=43_200), *slow, gap_s=100)
+    expected_s = stage.until("booked")["expected_s"]
+    with monkeypatch.context() as patch:
+        patch.setattr(planners, "PLANNING_S", expected_s + 3600)
+        stage.run(100 * POLICY.min_workers + 100)
+    planned = repair_slowly_and_for_nothing(stage, monkeypatch, planners.PLANNING_S)
+    assert stage.until("delivered", job="a")["t"] < expected_s + 60
+    stage.keeps_every_promise()
+    assert "a" not in planned

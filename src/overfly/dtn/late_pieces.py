@@ -37,6 +37,9 @@ class LatePieces:
         held = self._pieces.get(piece.output, {}).get(piece.index)
         return held is not None and held.piece == piece
 
+    def jobs(self) -> list[str]:
+        return [output.job for output, pieces in self._pieces.items() if pieces]
+
     def add(self, held: Held, *, is_from_orbit: bool) -> None:
         """Take over a piece from the store. One from orbit may need a later pass, so it waits until it expires."""
         piece = held.piece

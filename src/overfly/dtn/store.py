@@ -185,6 +185,10 @@ class Store(Index):
         """Return whether `piece` was written too slowly, and is durable already if it comes again."""
         return self._late.has(piece)
 
+    def late_jobs(self) -> list[str]:
+        """Return the jobs of the pieces that the store `awaits`."""
+        return self._late.jobs()
+
     def _take_again(self, piece: Piece, source: str, closes_s: float) -> Held | None:
         """Hold a late piece from this moment, unless it has lain unread until its contact is over.
 

@@ -99,9 +99,8 @@ class StationCore(Agent):
         self._tick()
 
     def _sure_s(self) -> float:
-        """Return the time that has surely come. A step ahead looks like a pause until the sites have been heard."""
-        is_in_doubt = self.membership.has_just_woken or self.membership.has_wrong_clock
-        return -math.inf if is_in_doubt else self.host.now()
+        """Return the time that has surely come. Only the sites can show that this clock has not stepped ahead."""
+        return self.host.now() if self.membership.knows_the_time else -math.inf
 
     def load(self) -> None:
         super().load()
@@ -374,10 +373,13 @@ class StationCore(Agent):
             self._repeat_s.pop(output.job, None)
 
     def _report_holdings(self, job: str, *, is_repeat: bool = False) -> None:
-        """News goes straight to the site of the job's shard. A repeat goes by the leader, in case that link is cut."""
+        """News goes straight to the site of the job's shard. A repeat goes by the leader, in case that link is cut.
+
+        No report lists late pieces. One is sent for them even if it is empty, so that word of the job's end comes.
+        """
         if (leader := self.membership.leader) is None:
             return
-        if not ((report := self._report_on(job)).arrivals or report.spares):
+        if not ((report := self._report_on(job)).arrivals or report.spares or job in self.store.late_jobs()):
             return
         self._repeat_s[job] = self.host.now() + report.repeat_wall_s * self.host.speed
         seat = None if is_repeat else self.membership.seat_of(job)
@@ -430,14 +432,13 @@ class StationCore(Agent):
             # A site has joined, left or filled up, or a message may have been lost, so pieces may lack a second copy.
             (self._to_offer if places == self._places else self._to_forward).add(self.store.jobs)
             self._places, self._forwarded_s = places, now_s
-        for job in self._repeat_s.keys() - self.store.jobs.keys():
+        jobs = dict.fromkeys((*self.store.jobs, *self.store.late_jobs()))
+        for job in self._repeat_s.keys() - jobs.keys():
             del self._repeat_s[job]  # The product store has taken over the product's pieces.
         self._notice_wait_for_leader()
         if not self._is_asking_for_budgets and self.store.rations.wants_budgets:
             spawn(self._ask_for_budgets())
-        self._to_report_holdings.add(
-            job for job in self.store.jobs if self._repeat_s.get(job, -math.inf) < now_s
-        )
+        self._to_report_holdings.add(job for job in jobs if self._repeat_s.get(job, -math.inf) < now_s)
 
     async def _ask_for_budgets(self) -> None:
         self._is_asking_for_budgets = True

@@ -132,6 +132,29 @@ def test_a_product_is_collected_again_if_the_sites_do_not_bear_its_delivery_out(
     assert job.timer_fires() == ["resend to station", "resend to site", "timer 1030"]
 
 
+def withdrawing() -> Transcript:
+    job = Transcript().start()
+    job.at(60)
+    assert job.loses(CAMERA)[-1] == "plan plan_broken"
+    job.at(1020)
+    assert job.on(job.received(STATION, DELIVERY)) == []
+    assert job.on(job.received(SITE, DELIVERY)) == ["withdraw request"]
+    return job
+
+
+def test_a_repair_is_withdrawn_once_two_sites_have_the_product() -> None:
+    job = withdrawing()
+    assert job.planned(None)[-1] == "save downlinking"
+    assert job.saved() == ["save delivered"]
+
+
+def test_a_repair_that_was_committed_before_it_could_be_withdrawn_is_saved_before_the_delivery() -> None:
+    job = withdrawing()
+    assert job.planned(recapture(2, 1600)) == ["save revision 2"]
+    assert job.saved()[-1] == "save downlinking"
+    assert job.saved() == ["save delivered"]
+
+
 def test_a_failed_plug_in_fails_the_job_without_any_repair() -> None:
     job = Transcript().start()
     job.at(450)

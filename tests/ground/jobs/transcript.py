@@ -173,6 +173,7 @@ def _in_words(action: act.Action) -> str:
     return {
         act.AnswerCancellations: "answer",
         act.ExtendStorage: "extend storage",
+        act.WithdrawRequest: "withdraw request",
         act.MarkLogged: "mark logged",
         act.Close: "close",
         act.DoubtCopies: "doubt copies",

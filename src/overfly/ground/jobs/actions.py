@@ -117,6 +117,10 @@ class RequestPlan(Struct):
         return RequestPlan(self.cause, self.about, terms, fallbacks)
 
 
+class WithdrawRequest(Struct):
+    """Have the `RequestPlan` that is under way answered at once. It gets no plan, unless one is committed already."""
+
+
 class ExtendStorage(Struct):
     """Extend the storage reservations for the job's data to `until_s`. The controller then gets a `Planned` event."""
 
@@ -158,6 +162,7 @@ Action = (
     | SetTimer
     | AnswerCancellations
     | RequestPlan
+    | WithdrawRequest
     | ExtendStorage
     | Save
     | SaveEnd

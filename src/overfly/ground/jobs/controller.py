@@ -6,6 +6,7 @@ said to a satellite, a station or a client before the records have it. An order 
 one to delete data, waits until the records have confirmed that this site still leads.
 
 Telemetry is taken in at any time. If the controller is busy then, it evaluates the job again once it is free.
+A planner may take hours, so a request for a plan is withdrawn once two sites have the product.
 """
 
 import math
@@ -205,6 +206,8 @@ class JobController:
                     self._act_on(event, expected[events.News])
                 elif self.state is State.PLANNING:
                     self._free_surplus_if_held_up(self._queued_s)
+                    if self._asked and self._may_deliver and self._collection.delivery():
+                        self._actions.append(act.WithdrawRequest())
         elif isinstance(event, events.TimerFired) and event.serial != self._timer:
             pass
         elif type(event) in expected:

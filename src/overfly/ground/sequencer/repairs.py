@@ -1,7 +1,9 @@
 """Has the new plans made and committed that the jobs' controllers ask for."""
 
 import math
+from collections.abc import Callable
 
+from overfly.ground.bugs import Bug
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.records.schema import refusal_for_size
 from overfly.ground.sequencer.committer import Committer
@@ -12,6 +14,7 @@ from overfly.ground.sequencer.shards import Shards
 from overfly.ground.sequencer.triage import Priority
 from overfly.ground.stream import messages as said
 from overfly.model.errors import Unavailable
+from overfly.model.future import Future, spawn
 from overfly.model.plan import PlanChange, PlanRequest
 from overfly.model.ports import Clock, sleep
 from overfly.model.timeouts import REST_WALL_S
@@ -31,13 +34,39 @@ class Repairs:
     ) -> None:
         self._clock, self._state, self._shards, self._committer = clock, state, shards, committer
         self._planners, self._jobs, self._exchanges = planners, jobs, exchanges
-        shards.serve(said.PlanRepair, self._plan)
+        self._outcomes: dict[str, Future[said.Outcome]] = {}
+        """The answer that each job waits for."""
+        shards.serve(said.PlanRepair, self._answer)
+        shards.hear(said.WithdrawRepair, self._withdraw)
         shards.serve(said.ExtendStorage, self._extend_storage)
 
-    async def _plan(self, asked: said.PlanRepair) -> said.Outcome:
+    def _answer(self, asked: said.PlanRepair) -> Future[said.Outcome]:
+        """The search runs apart from its answer, since a planner cannot be stopped when the request is withdrawn."""
+        outcome = self._outcomes[asked.key] = Future()
+
+        async def search() -> None:
+            try:
+                outcome.resolve(await self._plan(asked, is_awaited=lambda: not outcome.done))
+            except Exception as error:
+                if outcome.done and not isinstance(error, Unavailable):
+                    self._jobs.log_bug(asked.key, Bug.of(error))
+                outcome.fail(error)
+            if self._outcomes.get(asked.key) is outcome:
+                del self._outcomes[asked.key]
+
+        spawn(search())
+        return outcome
+
+    def _withdraw(self, word: said.WithdrawRepair) -> None:
+        if outcome := self._outcomes.pop(word.key, None):
+            outcome.resolve(said.Outcome())
+
+    async def _plan(self, asked: said.PlanRepair, is_awaited: Callable[[], bool]) -> said.Outcome:
         owner = self._shards.of(asked.key)
 
         async def request(from_s: float) -> PlanRequest:
+            if not is_awaited():
+                raise Unavailable("the request has been withdrawn")
             self._planners.triage.lend_turn_if_slow(reply := owner.ask(said.AskRepair(asked.key, from_s)))
             return (await reply).requests[0]
 
@@ -50,7 +79,7 @@ class Repairs:
             slack_s=0 if asked.is_trial else self._slack_s(asked),
             may_overbook=asked.may_overbook,
             propose=None if asked.is_trial else self._exchanges.proposer_for(job),
-            is_wanted=lambda: owner.is_open,
+            is_wanted=lambda: owner.is_open and is_awaited(),
         )
         return said.Outcome(found.plan) if isinstance(found, PlanChange) else said.Outcome(refusal=found)
 

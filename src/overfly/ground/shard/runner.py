@@ -209,6 +209,8 @@ class JobRunner:
                 self._endings[key].resolve(controller.record)
             case act.RequestPlan() | act.ExtendStorage():
                 spawn(partial(self._plan, controller, action))
+            case act.WithdrawRequest():
+                self.link.send(said.WithdrawRepair(key))
             case act.Save():
                 spawn(partial(self._save, controller, action))
             case act.SaveEnd() | act.MarkLogged():

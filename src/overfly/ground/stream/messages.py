@@ -165,6 +165,12 @@ class PlanRepair(Request[Outcome], frozen=True):
     may_overbook: bool
 
 
+class WithdrawRepair(Message, frozen=True):
+    """Has a job's `PlanRepair` answered at once and with no plan, unless its answer is on its way."""
+
+    key: str
+
+
 class ExtendStorage(Request[Outcome], frozen=True):
     progress: Progress
     until_s: float
@@ -393,6 +399,7 @@ ToSequencer = (
     | HeldUp
     | Undecided
     | Revert
+    | WithdrawRepair
     | SetBack
     | Doubted
     | Evidence

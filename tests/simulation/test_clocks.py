@@ -12,6 +12,7 @@ from overfly.model.errors import Unreadable
 from overfly.model.messages import Poll
 from overfly.model.plan import Output
 from overfly.model.principal import FIRST_OPERATOR
+from overfly.model.timeouts import FROZEN_WALL_S
 from overfly.satellite.worker import SWEEP_S
 from tests.pieces import cut
 from tests.simulation.stage import chain
@@ -182,3 +183,44 @@ def test_a_small_jump_of_the_leaders_clock_costs_no_shard_at_any_phase(stage: Sk
             stage.clocks.ahead_s[leader] = ahead_s
             stage.run(for_s)
     assert not stage.all("shard_lost") and not stage.all("failure")
+
+
+def with_a_bare_majority(folder: Path, patch: pytest.MonkeyPatch, shape: str) -> Skewed:
+    patch.setattr(Trial, "__init__", partialmethod(Trial.__init__, speed=1))
+    stage = Skewed(folder, shape=shape)
+    sites = stage.world.fleet.sites
+    stage.strike("reboot", *sites[len(sites) // 2 + 1 :])
+    stage.run(10)
+    return stage
+
+
+def jump(stage: Skewed, station: str, by_s: float) -> None:
+    stage.clocks.ahead_s[station] += by_s
+    membership, jumped_s = stage.world.machines[station].core.membership, stage.clocks.read(station)
+    membership.stepped_s = lambda: jumped_s
+
+
+@pytest.mark.parametrize(("shape", "ahead_s"), [("dense", 15), ("dense", 2e5), ("five-sites", 2e5)])
+def test_sites_that_are_down_do_not_help_a_leader_whose_clock_is_ahead_to_a_new_term(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, shape: str, ahead_s: float
+) -> None:
+    stage = with_a_bare_majority(tmp_path, monkeypatch, shape)
+    leader = stage.leader()
+    jump(stage, leader, ahead_s)
+    stage.run(30)
+    assert len(stage.all("elected")) == 1 and not stage.world.machines[leader].core.leads
+
+
+@pytest.mark.parametrize("trouble", ["resignation", "jump"])
+def test_a_bare_majority_whose_clocks_agree_soon_has_a_leader_again(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, trouble: str
+) -> None:
+    stage = with_a_bare_majority(tmp_path, monkeypatch, "dense")
+    if trouble == "jump":
+        for station in stage.world.fleet.stations:
+            jump(stage, station.name, 60)
+    else:
+        stage.ground_control.term.resign()
+    stage.run(FROZEN_WALL_S)
+    assert len(stage.all("elected")) == 2
+    assert outcomes(stage.submit(FIRST_OPERATOR, later("j", 2))) == {201: 2}

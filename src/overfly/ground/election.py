@@ -15,7 +15,7 @@ touch with, both ways.
 
 - A site passes on the claim that it hears, so one that cannot hear the claimant itself still waits.
 - A site stands only if it reaches a majority. One that hears nobody would otherwise depose every leader.
-- Nor does it stand if its clock is wrong. It is then out of touch, but after a start its reach shows that too late.
+- That majority must have been heard to agree with its clock. A site that is down vouches for nothing.
 - Nor does it stand against another while it lags. A starved site would take its own stalls for the leader's silence.
 - A leader whose clock is set back resigns. Its timers would not fire, and it would plan for a time that has passed.
   So does one whose clock jumps ahead, which would take for over what is still to come.
@@ -178,7 +178,7 @@ class Election:
         # The fleet's first site gets the first chance to lead, so that operators can predict the leader.
         holder, seen = (entry.value.decode(), entry.revision) if entry else (self._fleet.sites[0], 0)
         may_stand = holder == name or self._has_lapsed(holder, seen) or self._outreached_term() == seen
-        is_fit = 2 * self._membership.reach > len(self._fleet.sites) and not self._membership.has_wrong_clock
+        is_fit = self._membership.is_fit_to_lead
         if not (may_stand and is_fit) or (holder != name and self._membership.has_just_woken):
             return
         term = await self._host.records.commit({LEADER: seen}, {LEADER: name.encode()})

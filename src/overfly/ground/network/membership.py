@@ -22,6 +22,7 @@ from itertools import takewhile
 from typing import NamedTuple
 
 from overfly.ground.key_slots import shard_of
+from overfly.ground.network.clocks import tolerated_s
 from overfly.ground.network.first_try import FirstTries
 from overfly.ground.network.messages import Heartbeat
 from overfly.ground.network.speeds import Speeds
@@ -33,6 +34,8 @@ from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, LEADER_WALL_S, PATI
 
 FIRST_BEAT_WALL_S = CALL_WALL_S + SILENT_WALL_S
 """Two sites that have both been up for this long, and have yet to hear each other, are cut off."""
+_SHUT_OUT_WALL_S = 5 * SILENT_WALL_S
+"""A site that shuts this one out counts as silent after three silences: see `_is_one_way`. The rest is a margin."""
 REPEATS_KEPT = 100
 _SILENT_LOOKS = 2 * round(SILENT_WALL_S / BEAT_WALL_S)
 """A tick that is on time counts as two looks, and one that ends a lag as one."""
@@ -209,9 +212,23 @@ class Membership:
 
         A silent site shows nothing, and one that has shut this station out for its clock is not in touch.
         """
+        return self._is_vouched_for() and not self.has_just_woken
+
+    @property
+    def is_fit_to_lead(self) -> bool:
+        """As `knows_the_time`, for a term, which lasts until the clock steps. A mere pause is no obstacle.
+
+        A site that seems far behind may have shut this one out, which takes a while to show after a start or a step.
+        """
+        host, set_s = self._host, max(self._started_s, self.stepped_s())
+        is_too_soon = host.now() < set_s + _SHUT_OUT_WALL_S * host.speed
+        return self._is_vouched_for(tolerated_s(host) if is_too_soon else math.inf)
+
+    def _is_vouched_for(self, behind_s: float = math.inf) -> bool:
+        """Return whether most sites are in touch, and have clocks that agree and are at most `behind_s` behind."""
         in_touch = (site for site in self._sites if site == self._host.name or self.hears(site))
-        agreeing = sum(not self._differs(site) for site in in_touch)
-        return 2 * agreeing > len(self._sites) and not (self.has_just_woken or self.has_wrong_clock)
+        agreeing = sum(not self._differs(site) and self.lead_s(site) >= -behind_s for site in in_touch)
+        return 2 * agreeing > len(self._sites) and not self.has_wrong_clock
 
     def _differs(self, site: str) -> bool:
         # A heartbeat that seems this old shows that two clocks differ, unless it has waited out a pause.

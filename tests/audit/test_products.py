@@ -159,3 +159,19 @@ def test_a_lag_excuses_a_lost_copy_only_while_its_holder_or_most_sites_were_made
         draft.passes()
     else:
         draft.breaks(Rule.GROUND_COPIES, "lost its copy on beta")
+
+
+@pytest.mark.parametrize(
+    ("down_s", "lag_s", "is_excused"), [(3400, 3000, True), (3400, 500, False), (700, 3000, False)]
+)
+def test_a_lost_copy_is_excused_only_while_one_other_site_is_down_and_the_last_stands_still(
+    draft: Draft, down_s: float, lag_s: float, is_excused: bool
+) -> None:
+    draft.fault(450, "dropout", "beta", down_s)
+    draft.log(600, "gamma", "disturbance", kind="lag", nodes=["gamma"], for_s=3000)
+    draft.log(3600, "gamma", "failure", kind="overrun", about=["gamma"], jobs=[], lag_s=lag_s, work="timer")
+    draft.stored(4000, "gamma", "mask", "alpha")
+    if is_excused:
+        draft.passes()
+    else:
+        draft.breaks(Rule.GROUND_COPIES, "lost its copy on beta")

@@ -6,7 +6,7 @@ from tests.known_issues.marks import BrokenPromise, promised
 from tests.swarm.test_swarm import problems
 
 SEEDS = {
-    "a copy waits while one site is lost and another stands still": 2010304098,
+    "in a sparse fleet, new spares come as fast as surplus ones are deleted": 4400372,
     "a delivery over limited lines is held up, and no cause is logged": 45307554,
 }
 

@@ -2,12 +2,15 @@
 
 A station *stood still* only where two witnesses agree: a `disturbance` says that it was made to lag, and its own
 `overrun` says that no timer of its fired. So a station that is merely slow, or falls behind by itself, has no excuse.
+
+A site that a fault has stopped is as much missing from the majority as one that stands still.
 """
 
 from collections.abc import Iterator
 from itertools import pairwise
 
 from overfly.audit.context import Audit
+from overfly.audit.outages import STOPS
 
 Span = tuple[float, float]
 
@@ -16,6 +19,8 @@ def standstill_s(audit: Audit, holder: str, start_s: float, end_s: float, excuse
     """Return for how long, outside the spans that are `excused` anyway, `holder` or most control sites stood still."""
     sites = audit.fleet.sites
     spans = {node: list(_standstills(audit, node)) for node in (holder, *sites)}
+    for site in sites:
+        spans[site] += ((o.begin_s, o.end_s) for o in audit.outages.during(site, start_s, end_s, STOPS))
     edges = {t for own in (excused, *spans.values()) for span in own for t in span if start_s < t < end_s}
     total_s = 0.0
     for from_s, to_s in pairwise(sorted({start_s, end_s, *edges})):

@@ -32,4 +32,5 @@ swarm were played with keys:
 
 That was before an emptied satellite kept to the first rule. In that run, seed 200000093 left a piece on too many satellites for over three hours. Its copies grew
 to 13 during 14 elections, fell to five, and stayed at five or six for two more hours. The new rule had dropped two overtaken messages, over an hour
-before that. Why those five were not thinned is not known. With later code the seed takes another course, and passes.
+before that. A later trace showed that none of the five was surplus: three were keepers, one was to read the piece,
+and one had a fragment of it, whose rest the plan was bringing. The swarm's bound counts such a fragment as a copy, though its room is booked. With later code the seed takes another course, and passes.

@@ -12,3 +12,6 @@ A replaced host knows of no earlier start either, so the leader believes it only
 `test_a_first_start_long_after_the_others_is_no_restart` fails if real hosts do not say that a start is their first.
 
 **Cost.** One field in each of the two messages. If a host is replaced and the leader changes too, the outage ends as `over`, and not as `restarted`.
+
+**What is left.** The sites keep the list of nodes that have been heard only in memory, so it is lost if they all restart. And nobody can tell the restart of a satellite
+that has never been heard from a late first start. `tests/known_issues/test_new_hosts.py` shows both.

@@ -22,3 +22,6 @@ counts. If most sites of a cluster are rolled back in the very stop that replace
 against one that vouches, can show that.
 
 **Undone in part.** Starting sites waited only if most plain stations doubted their records. Independent testing of that fix (model-run) then had sites on old disks serve a revoked token, since one of two stations had been down. One doubter now holds them. A station that forges a mark with the old token looks just the same, so it can hold that one start too.
+
+`test_a_station_with_a_replaced_first_token_keeps_no_site_waiting` shows that, as an expected failure. It is the lesser harm: the sites wait and say so, where
+they would otherwise serve old records. Only a key for the marks that does not follow from the first token could remove it.

@@ -14,6 +14,7 @@ from tests.simulation.stage import Stage, chain
 from tests.simulation.test_outages import answer, service, take_out
 from tests.simulation.test_passes import _without_crosslinks  # noqa: F401
 from tests.simulation.test_schedules import denial
+from tests.simulation.test_signatures import control_bundles  # noqa: F401
 from tests.simulation.test_timelines import Flight
 
 HOUR_S = 3600
@@ -136,3 +137,16 @@ def test_a_large_move_is_not_timed_by_a_pass_in_an_announced_outage(
     heard = flight.all("fleet_heard", node=name)
     assert heard and lost.end_s < heard[-1]["t"] <= flight.almanac.last_from_s
     assert flight.degrees(fleet.index[name], heard[-1]["t"], flight.now_s) == [0, 90]
+
+
+@pytest.mark.usefixtures("control_bundles")
+def test_signed_word_of_a_move_is_heard_though_its_satellite_restarts_before_the_pass(tmp_path: Path) -> None:
+    flight = Flight(tmp_path, "no-crosslinks")
+    now_s, contacts, fleet = flight.now_s, flight.world.contacts, flight.world.fleet
+    name = next(one.name for one in fleet.satellites if not contacts.of(one.name, now_s, now_s + 900))
+    awaited = contacts.of(name, now_s, 12 * HOUR_S)[0]
+    flight.hand_in(fleet.index[name], 0, 90, may_wait=True)
+    flight.run(300)
+    flight.strike("reboot", name, for_s=30)
+    flight.run(awaited.start_s + 30 - flight.now_s)  # A pass may be too short for a repeat.
+    assert flight.all("fleet_heard", node=name)

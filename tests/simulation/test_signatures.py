@@ -169,10 +169,24 @@ def test_no_control_bundle_is_taken_twice_from_a_clock_that_is_further_ahead_tha
     assert Signer(host, on_ground=False).open_telecommand(bundle) is None
 
 
-def test_a_command_that_is_on_its_way_through_a_restart_is_obeyed() -> None:
-    Signer(host := satellite_host(), on_ground=False)
-    host.now, host.disk = lambda: 60.0, host.disk.after_crash()
-    assert Signer(host, on_ground=False).open_telecommand(sent_at(0.0))
+def test_no_control_bundle_is_taken_twice_by_a_satellite_whose_disk_is_rolled_back() -> None:
+    satellite = Signer(host := satellite_host(), on_ground=False)
+    old_disk = host.disk.after_crash()
+    assert satellite.open_telecommand(bundle := sent_at(0.0))
+    host.now, host.disk = lambda: 60.0, old_disk
+    assert Signer(host, on_ground=False).open_telecommand(bundle) is None
+
+
+def test_a_job_is_delivered_though_its_command_is_on_its_way_through_a_restart(
+    tmp_path: Path, control_bundles: list[ControlBundle]
+) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until("booked")
+    camera = stage.plan("a").tasks[0].node
+    stage.strike("reboot", camera, for_s=0.1)
+    stage.until("duplicate_control_bundles")
+    assert stage.all("duplicate_control_bundles", node=camera)
+    assert stage.keeps_every_promise().figures["delivered"] == 1
 
 
 @pytest.mark.parametrize("is_salvaged", [False, True], ids=["erased", "salvaged"])
@@ -185,7 +199,7 @@ def test_a_satellite_that_has_lost_its_memory_takes_nothing_from_before_then(is_
         host.now = Mock(return_value=start_s)
         assert Signer(host, on_ground=False).open_telecommand(sent_at(0.0)) is None
         host.disk.delete(DAMAGE, DAMAGE)
-    assert Signer(host, on_ground=False).open_telecommand(sent_at(90.0))
+    assert Signer(host, on_ground=False).open_telecommand(sent_at(120.0))
 
 
 def test_a_bundle_is_forgotten_once_it_is_old_by_the_clocks_of_both_ends() -> None:
@@ -200,19 +214,37 @@ def test_a_bundle_is_forgotten_once_it_is_old_by_the_clocks_of_both_ends() -> No
     assert len(list(host.disk.labels("accepted"))) == 1
 
 
-def test_a_new_leader_takes_only_the_telemetry_that_no_earlier_one_has_had(
-    tmp_path: Path, control_bundles: list[ControlBundle]
-) -> None:
-    stage = Stage(tmp_path, chain())
+def test_a_new_leader_takes_only_the_telemetry_that_no_earlier_one_can_have_had() -> None:
+    clock = Mock(return_value=10.0)
+    host = Mock(signing_key=satellite_key(GROUND_KEY, "a"), now=clock, witness=Mock(sealed=b""))
+    host.disk = MemoryDisk()
+    satellite, telemetry = Signer(host, on_ground=False), Telemetry("a", 0, 0, (), ())
+    before, clock.return_value = satellite.sign("a", telemetry), 20.0
+    leader = Signer(Mock(signing_key=GROUND_KEY, now=clock), on_ground=True)
+    assert [leader.open_telemetry(it) for it in (before, satellite.sign("a", telemetry))] == [None, telemetry]
+
+
+def is_taken_by_two_leaders(folder: Path, *, ahead_s: float, read_before_s: float) -> bool:
+    """A leader reads telemetry from a clock that is `ahead_s`, and is killed. Then its successor gets the same."""
+    stage = Stage(folder, chain())
     stage.until("delivered")
-    stage.run(1800)
-    read = next(bundle for bundle in control_bundles if bundle.destination == GROUND)
-    signer = Signer(stage.world.machines[read.source], on_ground=False)
-    on_its_way = signer.sign(read.source, Telemetry(read.source, 0, stage.now_s, (), ()))
+    name = stage.world.fleet.satellites[0].name
+    host = Mock(wraps=stage.world.machines[name], signing_key=satellite_key(GROUND_KEY, name))
+    host.now, host.disk, host.witness = lambda: stage.now_s + ahead_s, MemoryDisk(), Mock(sealed=b"")
+    body = Signer(host, on_ground=False).sign(name, Telemetry(name, 0, stage.now_s, (), ()))
+    stage.ground_control.handle(Downlinked(body))
+    stage.run(read_before_s)
     stage.strike("reboot", stage.leader(), for_s=3600)
     stage.run(900)
-    assert len(stage.all("elected")) == 2
-    for body, duplicates in ((on_its_way, 0), (read.body, 1)):
-        stage.ground_control.handle(Downlinked(body))
-        assert len(stage.all("duplicate_control_bundles", node=stage.leader())) == duplicates
-    assert not stage.all("rejected")
+    assert len(stage.all("elected")) == 2 and not stage.all("rejected")
+    stage.run(DUPLICATES_EVERY_S)
+    before = len(stage.all("duplicate_control_bundles"))
+    stage.ground_control.handle(Downlinked(body))
+    return len(stage.all("duplicate_control_bundles")) == before
+
+
+@pytest.mark.parametrize(("ahead_s", "read_before_s"), [(0, 0), (0, 600), (3600, 600)])
+def test_a_new_leader_takes_no_telemetry_again(
+    tmp_path: Path, control_bundles: list[ControlBundle], ahead_s: float, read_before_s: float
+) -> None:
+    assert not is_taken_by_two_leaders(tmp_path, ahead_s=ahead_s, read_before_s=read_before_s)

@@ -1,39 +1,31 @@
 """Remembers the control bundles that a reader has accepted, until they are too old to be accepted anyway.
 
-A disk that is empty or has been salvaged tells nothing of the time before. Any bundle that was sent by then may have
-been accepted, and only there are two hosts' clocks compared.
+That memory may lack some: a disk can be erased, salvaged or rolled back, and a leader's ends with its term. A reader
+cannot tell that, so any bundle that was sent before it began counts as accepted. To the sender it is a lost message.
+That rule compares two hosts' clocks, and the disk covers a sender whose clock is ahead.
 """
 
 import heapq
-import math
 
-from overfly.model.ports import DAMAGE, Disk
+from overfly.model.ports import Disk
 
-_BUCKET, _SINCE = "accepted", "accepted-since"
-
-
-def _whole_since_s(disk: Disk, now_s: float) -> float:
-    """Return since when the disk has every accepted bundle. If that is only from now on, note it there."""
-    if (noted := disk.label(_SINCE, _SINCE)) is not None and disk.label(DAMAGE, DAMAGE) is None:
-        return float(noted)
-    disk.put(_SINCE, _SINCE, str(now_s).encode(), b"")
-    disk.sync()
-    return now_s
+_BUCKET = "accepted"
 
 
 class AcceptedBundles:
     def __init__(self, disk: Disk | None, now_s: float) -> None:
         """With a `disk`, the memory outlasts a restart."""
-        self._disk, self._since_s = disk, _whole_since_s(disk, now_s) if disk else -math.inf
+        self._disk, self._since_s = disk, now_s
         self._by_age = sorted((float(sent), tag) for tag, sent in disk.labels(_BUCKET)) if disk else []
         self._tags = {tag for _, tag in self._by_age}
 
-    def note_time(self, now_s: float) -> None:
-        """Allow for a clock that was ahead when the memory began, and has been put right."""
-        self._since_s = min(self._since_s, now_s)
+    def __contains__(self, tag: str) -> bool:
+        return tag in self._tags
 
-    def may_have(self, tag: str, sent_s: float) -> bool:
-        return tag in self._tags or sent_s < self._since_s
+    def may_lack(self, sent_s: float, now_s: float) -> bool:
+        """Return whether a bundle is from before the reader began. Its clock may have been put back since."""
+        self._since_s = min(self._since_s, now_s)
+        return sent_s < self._since_s
 
     def add(self, tag: str, sent_s: float, forget_before_s: float) -> None:
         """Note a bundle durably, and forget those that were sent before `forget_before_s`."""

@@ -4,7 +4,9 @@ A signature is an HMAC-SHA256 (RFC 2104) of the body, the satellite's name, the 
 the protocol too, so no release obeys one that it cannot follow. Each satellite has its own key, which the control
 sites derive from theirs. A receiver remembers each signature until it expires, and so accepts a control bundle only
 once. A satellite has it on its disk before it obeys, and a leader hands down what it has read
-(`sequencer/read_telemetry.py`). A satellite that has lost that memory accepts nothing from before it started.
+(`sequencer/read_telemetry.py`). Either may be incomplete, so neither accepts a bundle from before it began.
+Only word of the fleet's versions is still taken. It orders nothing, and may be the last that can reach a satellite
+before a large move.
 
 A sender that is not sure that a bundle has crossed sends it again, so genuine bundles do arrive twice. A replay
 looks the same, and has no more effect. Neither is logged as a rejection: both are counted in an event of their own.
@@ -28,6 +30,7 @@ from overfly.model.codec import Extensible
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.messages import (
     Command,
+    NewVersions,
     Telecommand,
     Telemetry,
     decode_telecommand,
@@ -119,6 +122,9 @@ class Signer:
         except (_Rejected, *UNDECODABLE) as error:
             self._host.reject("control_bundle", "a relay", str(error))
             return None
+        if self._accepted.may_lack(signed.sent_s, self._host.now()) and not isinstance(message, NewVersions):
+            self.count_duplicate()
+            return None
         self._host.witness.hear(signed.satellite, signed.marks)
         self.sent_s = signed.sent_s
         return message
@@ -134,8 +140,7 @@ class Signer:
             raise _Rejected(f"{sender}: {codec.OTHER_PROTOCOL}")
         if not abs(now_s - signed.sent_s) <= LIFETIME_S:
             raise _Rejected("it is too old")
-        self._accepted.note_time(now_s)
-        if self._accepted.may_have(tag.hex(), signed.sent_s):
+        if tag.hex() in self._accepted:
             self.count_duplicate()
             return None
         # Either clock may be ahead, and be put right later. So a bundle is forgotten only once it is old by both.

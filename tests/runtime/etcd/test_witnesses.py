@@ -175,10 +175,9 @@ def test_a_mark_that_cannot_be_verified_shows_that_the_fleet_has_served(tmp_path
     assert witnesses.expect_a_mark and not witnesses.have_vouched
 
 
-@pytest.mark.parametrize(("revisions", "may_start"), [((60, 60, 60), True), ((60, 60, 99), False)])
-def test_marks_under_a_replaced_key_keep_sites_waiting_if_any_station_has_a_later_one(
-    tmp_path: Path, revisions: tuple[int, ...], may_start: bool
-) -> None:
+def site_that_has_heard_old_marks(tmp_path: Path, revisions: tuple[int, ...]) -> Witnesses:
+    """Its records have got to revision 60. Each of three stations shows one of `revisions`, under a replaced key."""
+
     async def call(station: str) -> Streams:
         ours, theirs = [await asyncio.open_connection(sock=end) for end in socket.socketpair()]
         witness = Witness(tmp_path, ["site"])
@@ -194,4 +193,12 @@ def test_marks_under_a_replaced_key_keep_sites_waiting_if_any_station_has_a_late
     site, tasks = Witnesses(b"new", "012", "012", call), list[asyncio.Task[None]]()
     site.last_key, site.has = b"old", lambda mark: mark <= Mark(7, 60)
     asyncio.run(ask_all())
+    return site
+
+
+@pytest.mark.parametrize(("revisions", "may_start"), [((60, 60, 60), True), ((60, 60, 99), False)])
+def test_marks_under_a_replaced_key_keep_sites_waiting_if_any_station_has_a_later_one(
+    tmp_path: Path, revisions: tuple[int, ...], may_start: bool
+) -> None:
+    site = site_that_has_heard_old_marks(tmp_path, revisions)
     assert (site.have_vouched, site.marks) == (may_start, {7: Mark(7, 60)})

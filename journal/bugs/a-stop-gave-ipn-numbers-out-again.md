@@ -9,8 +9,15 @@
 **Fix.** `overfly cluster update` takes a file only if it keeps every number that has been given out, or has a `first_ipn` above them all. Its refusal names that number.
 
 Numbers in the job records would need no edit. But an empty satellite and `overfly contacts` have only the fleet file, and would disagree with ground control.
-The expected failure had asked ground control for numbers that differ from the file's, so it was replaced by tests of the command.
 
-**Tests.** The first two in `tests/runtime/test_stops_of_a_cluster.py`.
+**It came back** in independent testing of that fix (model-run). The command knew joined nodes only from the present cluster files, so it forgot one whose host
+had been dropped. It also forgot all numbers at a stop without `first_ipn`, and a restore checked nothing. What has been given out is now one value, `Numbering`.
+The operator's bundle keeps it, and so does each backup.
 
-**Cost.** Such a stop numbers all nodes afresh. A fleet without `first_ipn` is addressed by name, and is not checked. Nor is a new fleet, such as one restored with `--fleet` or into new bundles.
+**Tests.** The first four in `tests/runtime/test_stops_of_a_cluster.py`, and the first two in `tests/backup/test_what_was_given_out.py`.
+
+**Cost.** Such a stop numbers all nodes afresh. A restore may have to be run again with a higher `first_ipn`.
+
+**Still open.** A fleet without `first_ipn` is addressed by name, and is not checked, so its exported plans may use a number again. Refusing its stops would
+force another form of address on it. Nor does a restore know the numbers in a backup of an earlier release, or of a node that joined after the backup.
+`tests/known_issues/test_given_out.py` has the bug's first test, which is of such a fleet.

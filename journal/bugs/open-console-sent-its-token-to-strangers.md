@@ -14,8 +14,8 @@ its own sessions, by encrypting the token with the token's hash, which only the 
 remembers the ports that it has left, and refuses sessions for those, so a stranger there can pass nothing on. Any other port is taken for the user's own proxy.
 
 **What is left.** `curl` sends the token itself, as the contract has it, and so does the console at a sign-in. No process is left to hold the port, and the
-token must work at the next start, so only TLS can protect them. A restored fleet does not know the original's ports. A stranger at one of those could pass
-a new client's session on to it, for as long as that run lasts.
+token must work at the next start, so only TLS can protect them. A restored fleet knows
+[most of the original's ports](a-restored-fleet-took-sessions-for-old-ports.md).
 
 **Tests.** `tests/api/test_sessions.py`, and `test_over_plain_http_the_tab_sends_its_token_once_and_keeps_it_nowhere` in
 `tests/cluster/test_console.py`.

@@ -11,3 +11,7 @@
 **Tests.** `test_two_fleets_give_their_messages_different_ids` in `tests/desk/test_edits.py`.
 
 **Cost.** A webhook from an earlier release keeps its ids, so that a repeat across the upgrade is still known. To give it a salt, remove it and add it again.
+
+**Still open** for such webhooks, if two fleets share a receiver that drops repeats by id alone, and use the same job keys. A salt at the upgrade would instead
+give a repeated message a second id. Telling the two kinds of message apart takes a stored cursor for each webhook, which was not tried.
+`test_two_fleets_with_webhooks_of_an_earlier_release_give_their_messages_different_ids` shows it.

@@ -1,4 +1,4 @@
-"""An `ipn:` number or a port, of which a stop or a restore is not told that it has been used."""
+"""An `ipn:` number, a port or a message's id, of which a fleet is not told that it has been used."""
 
 from contextlib import suppress
 from pathlib import Path
@@ -11,6 +11,8 @@ from overfly.model.errors import InputError
 from overfly.model.fleet_file import load_fleet
 from overfly.model.numbering import Numbering
 from tests.backup.test_what_was_given_out import backup_with, former_ports_of
+from tests.desk.test_clerk import HOUR_S, add_webhooks, place, played
+from tests.desk.world import World
 from tests.fleets import SMALL
 from tests.known_issues.marks import known_issue, known_issue_with_control, promised
 from tests.runtime.test_stops_of_a_cluster import write_fleet
@@ -47,3 +49,17 @@ def test_a_restored_fleet_refuses_a_port_to_which_the_original_moved_after_the_b
     restore_fleet(backup, SMALL, tmp_path / "data", (), Leftovers())
     with promised():
         assert 2 in former_ports_of(tmp_path / "data")
+
+
+@known_issue("a webhook of an earlier release has no salt, so that a repeat across the upgrade keeps its id")
+@played
+async def test_two_fleets_with_webhooks_of_an_earlier_release_give_their_messages_different_ids() -> None:
+    ids = []
+    for world in (World(), World()):
+        await add_webhooks(world, "ada/own")
+        await place(world, "port", 1)
+        await world.play(5 * HOUR_S)
+        ids += [its_id for _, its_id, _ in world.posts]
+    assert len(ids) == 4
+    with promised():
+        assert len(set(ids)) == 4

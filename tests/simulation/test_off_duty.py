@@ -69,5 +69,6 @@ def test_what_a_rollback_brings_back_to_a_retired_satellite_breaks_no_promise(tm
         "size_mb": 1,
         "from": None,
     }
-    (tmp_path / "record/events/planted.jsonl").write_text(json.dumps(stored) + "\n")
-    assert any("out of service" in found.message for found in check(tmp_path / "record").violations)
+    for time_s in (stored["t"], kept["t"] + 1):  # Even as it starts, it may only find what was there.
+        (tmp_path / "record/events/planted.jsonl").write_text(json.dumps(stored | {"t": time_s}) + "\n")
+        assert any("out of service" in found.message for found in check(tmp_path / "record").violations)

@@ -36,6 +36,23 @@ def test_a_job_that_has_yet_to_start_is_not_refused_for_its_wait(tmp_path: Path,
     assert answer.code == 201
 
 
+@pytest.mark.parametrize("left_s", [6000, 0, -300])
+def test_to_overstate_a_wait_is_only_to_ask_for_an_earlier_start(tmp_path: Path, left_s: float) -> None:
+    """The job gets the start that it could have asked for outright, and none before it came."""
+    starts_s = []
+    for waited_s in (0, 3000):
+        stage = Services(tmp_path / str(waited_s))
+        stage.run(5000)
+        service, came_s = stage.world.machines[stage.leader()].core.service, stage.now_s
+        job = chain(not_before_s=max(0, left_s + waited_s))
+        this_try = ThisTry(waited_s / stage.world.timeline.speed)
+        [answer] = stage.hear([service.submit(job, FIRST_OPERATOR, this_try=this_try)])
+        assert answer.code == 201
+        starts_s.append(answer.record.start_s - came_s)
+    assert starts_s == pytest.approx([max(0, left_s)] * 2, abs=60)
+    assert min(starts_s) >= max(0, left_s)
+
+
 @pytest.mark.parametrize("how", ["slowed", "stopped"])
 def test_a_wait_on_a_clock_that_was_slow_brings_no_start_before_its_time(tmp_path: Path, how: str) -> None:
     stage = Services(tmp_path)

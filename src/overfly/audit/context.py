@@ -118,6 +118,14 @@ class Audit:
         return contacts
 
     @cached_property
+    def unheard_by(self) -> defaultdict[str, list[Contact]]:
+        """The added contacts for which each node did not point."""
+        contacts: defaultdict[str, list[Contact]] = defaultdict(list)
+        for contact in self.record.unheard:
+            contacts[contact.a].append(contact)
+        return contacts
+
+    @cached_property
     def contact_from(self) -> dict[tuple[str, str | None, float | None], Contact]:
         """Each contact, by either of its nodes, the other node and its start."""
         return {(a, b, c.start_s): c for c in self.record.contacts for a, b in ((c.a, c.b), (c.b, c.a))}

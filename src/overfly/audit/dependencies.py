@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from overfly.audit.context import Audit
+from overfly.audit.elections import led_again_s
 from overfly.audit.events import Booked, Ordered, Replanned, Stored
 from overfly.audit.forgotten import forgotten_contacts_s
 from overfly.audit.holdings import usable_changes
@@ -69,6 +70,10 @@ class Dependencies:
             spans = [span for kind in kinds for station in self._audit.stations for span in kind[station]]
         if (outage.kind in STOPS or upsets_ground) and self._overlap(
             self._served[node], from_s, min(self._back_s(outage), by_s)
+        ):
+            return True
+        if outage.kind == "isolate" and self._overlap(
+            self._served[node], from_s, min(led_again_s(self._audit, outage), by_s)
         ):
             return True
         return self._overlap(spans, from_s, min(until_s, by_s)) or any(

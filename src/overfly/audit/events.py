@@ -39,6 +39,10 @@ class Started(Logged):
     """A node has started."""
 
 
+class Elected(Logged):
+    """A site has begun to lead. A record need not have this event."""
+
+
 class FleetHeard(Logged, tag="fleet_heard"):
     """A node has heard a version of the fleet, or has found it on its disk. A record need not have this event."""
 
@@ -348,7 +352,7 @@ Event = (
     Started | FleetChanged | Failure | Incident | Fault | Booked | Ordered | Replanned | Delivered | Failed
     | Captured | Computed | Saved | Superseded | Stored | Kept | Released | SetAside | ReadAgain
     | PassesDenied | DenialWithdrawn | RemovalAsked | RemovalFound | ProductDeleted | Expired | Uploaded
-    | Disturbance | SpareDeclined | FleetHeard | Abandoned | Drawing | Relayed
+    | Disturbance | SpareDeclined | FleetHeard | Abandoned | Drawing | Relayed | Elected
 )  # fmt: skip
 
 

@@ -2,6 +2,7 @@
 
 A satellite points for an added contact only if it has that version of the fleet. So a fault that takes a version from
 its disk goes on taking contacts away until the satellite has heard again, which may be long after its restart.
+The record must list the contact in `unheard.csv`. No disk can lose a contact of the first standing plan.
 """
 
 import math
@@ -10,6 +11,7 @@ from collections.abc import Iterator
 from overfly.audit.context import Audit
 from overfly.audit.events import Booked
 from overfly.audit.outages import KILLS, Outage
+from overfly.audit.record import Contact
 
 
 def forgotten_contacts_s(audit: Audit, plan: Booked, node: str, outage: Outage) -> Iterator[float]:
@@ -30,12 +32,19 @@ def _heard_again_s(audit: Audit, node: str, outage: Outage) -> float:
 
 
 def _missed_s(audit: Audit, plan: Booked, node: str) -> Iterator[float]:
-    """Yield the start of each planned pass of `node` that the record lacks, or crosslink that it left unanswered."""
-    for satellite, station, start_s in plan.passes:
-        held = (c for c in audit.contacts_of[node] if c.b == station and c.start_s <= start_s < c.end_s)
-        if satellite == node and not any(held):
-            yield start_s
-    for contact in (one for one in audit.record.unanswered if one.b == node):
+    """Yield the start of each added contact of `plan` for which `node` did not point."""
+    for contact in audit.unheard_by[node]:
         spans = ((plan.spans or {}).get(end, (math.inf, -math.inf)) for end in (contact.a, contact.b))
-        if all(from_s < contact.end_s and contact.start_s < until_s for from_s, until_s in spans):
+        is_in_use = all(from_s < contact.end_s and contact.start_s <= until_s for from_s, until_s in spans)
+        if is_in_use and (contact.b not in audit.stations or _is_planned_pass(audit, plan, contact)):
             yield contact.start_s
+
+
+def _is_planned_pass(audit: Audit, plan: Booked, missed: Contact) -> bool:
+    """A later version may have trimmed a pass. So a plan's is the first between its ends that lasts past its start."""
+    own = (*audit.contacts_of[missed.a], *audit.unheard_by[missed.a])
+    before_s = max((c.end_s for c in own if c.b == missed.b and c.end_s <= missed.start_s), default=-math.inf)
+    return any(
+        (satellite, station) == (missed.a, missed.b) and before_s <= start_s < missed.end_s
+        for satellite, station, start_s in plan.passes
+    )

@@ -37,6 +37,8 @@ class Holding(Struct, gc=False):
     until_s: float = math.inf
     end: Literal["held", "released", "destroyed"] = "held"
     is_aside: bool = False
+    was_found: bool = False
+    """Whether the copy is known from a `kept`, and not from a `stored`."""
 
 
 class Part(Struct, gc=False):
@@ -157,11 +159,14 @@ def _replay(audit: Audit, trace: Trace) -> None:
                 ended_s[place] = event.t
                 del held[place]
                 if type(event) is SetAside:
-                    part.aside.append(Holding(node, event.t, life, is_aside=True))
+                    part.aside.append(
+                        Holding(node, event.t, life, is_aside=True, was_found=holding.was_found)
+                    )
                     held[place] = part.aside[-1], since
             if place not in held and not isinstance(event, Released | SetAside):
-                part.holdings.append(Holding(node, event.t, life))
-                held[place] = part.holdings[-1], since if type(event) is ReadAgain else event
+                since = since if type(event) is ReadAgain else event
+                part.holdings.append(Holding(node, event.t, life, was_found=type(since) is Kept))
+                held[place] = part.holdings[-1], since
     for holding, since in held.values():
         _lose(audit, holding, since)
 

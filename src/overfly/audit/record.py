@@ -21,6 +21,7 @@ from overfly.audit.events import (
     Call,
     Computed,
     Disturbance,
+    Elected,
     Event,
     Expired,
     Failure,
@@ -99,6 +100,7 @@ class Events:
 
     job_events: JobEvents = field(default_factory=JobEvents)
     starts: list[Started] = field(default_factory=list)
+    elections: list[Elected] = field(default_factory=list)
     failures: list[Failure] = field(default_factory=list)
     incidents: list[Incident] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
@@ -125,6 +127,8 @@ class Events:
                     self.steps_at.setdefault(event.node, []).append((event.start, min(event.end, event.t)))
             elif isinstance(event, Started):
                 self.starts.append(event)
+            elif isinstance(event, Elected):
+                self.elections.append(event)
             elif isinstance(event, FleetChanged):
                 self.commits.append(event)
             elif isinstance(event, FleetHeard):
@@ -167,6 +171,7 @@ class Events:
     def _of_the_fleet(self) -> list[list[Any]]:
         return [
             self.starts,
+            self.elections,
             self.failures,
             self.incidents,
             self.faults,
@@ -191,6 +196,8 @@ class Record(Events):
     variation: Variation = EXACT
     unanswered: list[Contact] = field(default_factory=list)
     """The contacts for which only the satellite `a` pointed."""
+    unheard: list[Contact] = field(default_factory=list)
+    """The contacts that were added to the standing plan, and for which `a` did not point."""
     versions: tuple[FleetVersion, ...] = ()
     """Every version of the fleet but the first. The world follows them, whether or not they were committed."""
 
@@ -240,6 +247,8 @@ def read_record(folder: Path, only: str | None = None) -> Record:
         record.contacts = _read_contacts(_required(folder, "contacts.csv"), record.fleet)
     if only is None and (unanswered_path := _find(folder, "unanswered.csv")):
         record.unanswered = _read_contacts(unanswered_path, record.fleet)
+    if only is None and (unheard_path := _find(folder, "unheard.csv")):
+        record.unheard = _read_contacts(unheard_path, record.fleet)
     return record
 
 

@@ -31,7 +31,7 @@ def check_holding_in_service(audit: Audit, job: str, holding: Holding) -> None:
 def came_back_in_retirement(audit: Audit, holding: Holding) -> bool:
     """Return whether a retired node found the piece as it started on an old disk. No word can reach it any more."""
     node, outages = holding.node, audit.outages
-    if not audit.fleet.has_retired(node, holding.from_s):
+    if not (holding.was_found and audit.fleet.has_retired(node, holding.from_s)):
         return False
     life = outages.life(node, holding.from_s)
     has_just_started = outages.life(node, holding.from_s - audit.tolerance.store_s) < life

@@ -43,6 +43,8 @@ HISTORY = "history.jsonl"
 CONTACTS = "contacts.csv"
 UNANSWERED = "unanswered.csv"
 """The contacts for which a satellite pointed and its peer did not. They carried nothing, but that satellite paid."""
+UNHEARD = "unheard.csv"
+"""The contacts that were added to the standing plan, and for which the node `a` did not point."""
 SUMMARY = "summary.json"
 EVENTS_FOLDER = "events"
 
@@ -90,9 +92,9 @@ class Record:
                 shutil.rmtree(out / name, ignore_errors=True)
             (out / EVENTS_FOLDER).mkdir(parents=True)
             (out / HISTORY).write_bytes(b"")
-            for name in (CONTACTS, UNANSWERED, SUMMARY, VARIATION, CHANGES):
+            for name in (CONTACTS, UNANSWERED, UNHEARD, SUMMARY, VARIATION, CHANGES):
                 (out / name).unlink(missing_ok=True)
-            for name in (HISTORY, CONTACTS, UNANSWERED, SUMMARY, VARIATION):
+            for name in (HISTORY, CONTACTS, UNANSWERED, UNHEARD, SUMMARY, VARIATION):
                 (out / f"{name}.gz").unlink(missing_ok=True)
             copy_fleet(inputs / FLEET, out)
             for name in (WORKLOAD, FAULTS):
@@ -133,6 +135,7 @@ class Record:
         """Write `contacts.csv`: the standing contacts in `rows` and the booked passes that both ends pointed for.
 
         Those that only one satellite pointed for go into `unanswered.csv`, with that satellite as `a`.
+        An added contact goes into `unheard.csv` once for each end that did not point for it, with that end as `a`.
 
         If the fleet has had new orbits, `plan` says which contacts were added, and which booked passes were lost.
 
@@ -146,7 +149,8 @@ class Record:
             )
         )
         fleet = plan.fleet if plan else load_fleet(self.folder / FLEET)
-        (added_s, unanswered), cancelled = self._booked_passes(events, fleet), _cancelled_links(events)
+        added_s, unanswered, unheard = self._booked_passes(events, fleet)
+        cancelled = _cancelled_links(events)
         versions = _Versions(plan, events) if plan and plan.almanac.versions else None
         for row in [row for row in added_s if plan and not plan.allows_pass(*row[:4])]:
             unanswered.append(row)
@@ -168,20 +172,25 @@ class Record:
                 if versions and row not in added_s and (added := versions.added(row)):
                     added_s[row], pointed = added
                     if len(pointed) < 2:
+                        unheard += [(*ends, *row[2:]) for ends in both_ways if ends not in pointed]
                         unanswered += [
                             (*ends, *row[2:]) for ends in pointed if not versions.is_station(ends[0])
                         ]
                         continue
                 control_mb = control_bytes.get((a, b, start_s), 0) / 1e6
                 file.write(f"{a},{b},{start_s},{end_s},{mbps},{control_mb:.6f},{added_s.get(row, '')}\n")
-        lines = (",".join(map(str, row)) + "\n" for row in sorted(unanswered, key=lambda row: (row[2], row)))
-        (self.folder / UNANSWERED).write_text("a,b,start_s,end_s,mbps\n" + "".join(lines), encoding="utf-8")
+        self._write_rows(UNANSWERED, unanswered)
+        self._write_rows(UNHEARD, unheard)
+
+    def _write_rows(self, name: str, rows: list[_Row]) -> None:
+        lines = (",".join(map(str, row)) + "\n" for row in sorted(rows, key=lambda row: (row[2], row)))
+        (self.folder / name).write_text("a,b,start_s,end_s,mbps\n" + "".join(lines), encoding="utf-8")
 
     def _booked_passes(
         self, events: list[dict[str, Any]], fleet: Fleet
-    ) -> tuple[dict[_Row, float], list[_Row]]:
-        """Return each booked pass that both ends pointed for, with when ground control decided on it, and those that
-        only the satellite pointed for.
+    ) -> tuple[dict[_Row, float], list[_Row], list[_Row]]:
+        """Return each booked pass that both ends pointed for, with when ground control decided on it, those that only
+        the satellite pointed for, and those that only the station did.
 
         A plan is dated by when it should be ready. If it was ready early, the first word of it shows when.
         """
@@ -190,14 +199,16 @@ class Record:
             for e in events
             if e["event"] == "pointed"
         }
-        added_s, unanswered = dict[_Row, float](), list[_Row]()
+        added_s, unanswered, unheard = dict[_Row, float](), list[_Row](), list[_Row]()
         for (a, b, start_s, end_s), known_s in pointed.items():
             row = a, b, start_s, end_s, fleet.ground_link.down_mbps
             if fleet.is_station(b) and (b, a, start_s, end_s) in pointed:
                 added_s[row] = min(known_s, pointed[b, a, start_s, end_s])
             elif fleet.is_station(b):
                 unanswered.append(row)
-        return added_s, unanswered
+            elif (b, a, start_s, end_s) not in pointed:
+                unheard.append((b, a, *row[2:]))
+        return added_s, unanswered, unheard
 
     def close(self) -> None:
         for log in self._logs.values():

@@ -6,11 +6,13 @@ from itertools import count
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from overfly.ground.network import messages as msg
 from overfly.ground.network.border import vetted
 from overfly.ground.network.line import Line
 from overfly.ground.network.line_queue import Crossing
+from overfly.model.plan import Output
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.machine import Machine
 from overfly.simulation.timeline import Timeline
@@ -213,3 +215,28 @@ def test_a_piece_costs_a_station_no_more_for_the_many_that_wait_with_it() -> Non
 def test_a_request_for_a_turn_that_comes_twice_takes_the_line_once() -> None:
     line, asked = Network().lines[B], msg.AskTurn(A, "0/0", 0, 2, msg.Slot(0, 20, 0), 18, True, None)
     assert line.grant(asked) == line.grant(asked) == msg.TurnAnswer("0/0", "granted", 2)
+
+
+@pytest.mark.parametrize(
+    ("is_oversize", "slot_s", "is_named"),
+    [(True, (20, 35), True), (True, (40, 45), False), (False, (20, 35), False)],
+    ids=["pushed", "after it has crossed", "not oversize"],
+)
+def test_a_piece_that_an_oversize_one_pushes_off_its_slot_has_its_job_named(
+    is_oversize: bool, slot_s: tuple[float, float], is_named: bool
+) -> None:
+    """The first piece needs 28 s, and has a slot of 20. The next loses its slot in every case."""
+    network, logged, crossed = Network(), [], set()
+    network.machines[A].log = lambda _, **fields: logged.append(fields)
+
+    def carry(job: str, size_mb: float, slot: msg.Slot, *, is_oversize: bool) -> None:
+        piece = replace(data_bundle().piece, output=Output(job, "ortho", 1), is_oversize=is_oversize)
+        bundle, arrive = replace(data_bundle(), piece=piece), partial(crossed.add, job)
+        network.lines[A].carry(Crossing(B, size_mb, lambda: job not in crossed, arrive, True, bundle), slot)
+
+    carry("first", 350, msg.Slot(0, 20, 0), is_oversize=is_oversize)
+    carry("next", 250, msg.Slot(*slot_s, 0), is_oversize=False)
+    network.played()
+    assert crossed == {"first", "next"}
+    said = [(one["kind"], one["job"], one["jobs"]) for one in logged]
+    assert said == [("large_output", "first", ["next"])] * is_named

@@ -11,7 +11,7 @@ from overfly.audit.record import read_record
 from overfly.contacts.plan import ContactPlan
 from overfly.contacts.routes import Router
 from overfly.model.variation import EXACT, Variation
-from tests.simulation.stage import Stage, job
+from tests.simulation.stage import Stage, chain, job
 from tests.simulation.test_capture_terms import asking
 from tests.simulation.test_untouched_jobs import Timed, below
 from tests.swarm.fleets import ALL_SHAPES
@@ -106,3 +106,17 @@ def test_room_that_stays_taken_since_word_of_an_end_is_lost_is_blamed_on_its_car
     (taken,) = stage.all("failure", kind="room_taken", node=store, by="a0")
     word = Router(stage.world.fleet, ContactPlan(stage.world.fleet)).to_satellite(store, ended_s)
     assert {word.station, *(hop.to for hop in word.route)} <= set(taken["about"])
+
+
+def test_the_record_shows_the_room_that_is_booked_for_outputs_that_tend_to_be_larger(tmp_path: Path) -> None:
+    """The check would otherwise find room in a store that plans have filled."""
+    jobs = [chain(f"j{i}", size_mb=200, lon=-170 + 29 * i % 340) for i in range(12)]
+    stage = Stage(tmp_path, *jobs, gap_s=900, variation=Variation(1, output_size=(1.5, 1.5)))
+    stage.run(9500)
+    logged_mb = stage.until("booked", job="j11")["room_mb"]
+    plan, fleet = stage.plan("j11"), stage.world.fleet
+    node = plan.tasks[-1].node
+    reserved = stage.ground_control.sequencer.committer.ledger.describe(plan.reservations)
+    share = sum(one.share for one in reserved if one.resource == f"{node}/store/0")
+    assert share * fleet.plannable_storage_mb(node) > plan.room_mb(fleet)[node] + 10
+    assert logged_mb[node] == pytest.approx(share * fleet.plannable_storage_mb(node), abs=1)

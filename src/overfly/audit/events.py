@@ -196,7 +196,7 @@ class Booked(JobEvent):
     passes: tuple[tuple[str, str, float], ...] = ()
     """The satellite, the station and the start of each pass that the plan uses."""
     room_mb: dict[str, float] = {}
-    """How much data the plan makes on each satellite or sends there."""
+    """How much room the plan has booked for the data that it makes on each satellite or sends there."""
     about: tuple[str, ...] = ()
     """If a new leader has taken over a repaired plan, the nodes that the repair was made to avoid."""
     uplink_s: float | None = None

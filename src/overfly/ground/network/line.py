@@ -28,6 +28,7 @@ from overfly.ground.network.messages import TURN_S, Slot
 from overfly.model.bundles import DataBundle
 from overfly.model.fleet import Fleet
 from overfly.model.messages import ON_TIME_S
+from overfly.model.plan import Output
 from overfly.model.ports import Host
 from overfly.model.timeouts import BEAT_WALL_S, POLL_WALL_S, SAMPLE_WALL_S, SILENT_WALL_S
 from overfly.model.vetting import AHEAD_S
@@ -41,6 +42,8 @@ HOLD_S = 1.0
 ANSWER_S = 2.0
 """A peer that is this slow to answer is asked for no idle time. This and the two above are longer on a fast clock."""
 
+_PUSHED_S = 3 * ON_TIME_S
+"""An oversize piece is blamed for a slot that is lost no later than this after it has crossed."""
 _BUSY_S = AHEAD_S / 2
 """A line is said to be busy for no longer than this, and is then asked again. A far later time is not believed."""
 _ROUNDING_S = 1e-6
@@ -74,6 +77,8 @@ class Line:
         """For each peer, the slot of the last piece that it began to send in one, and when that will have crossed."""
         self._answers: dict[str, msg.TurnAnswer] = {}
         """The latest answer to each peer. A request that comes twice gets it again, and takes no second turn."""
+        self._overrun: tuple[Output, float] | None = None
+        """The latest oversize output that has kept the line outwards past its slot, and until when."""
 
     # Sending
 
@@ -143,10 +148,17 @@ class Line:
         return max(queued.ready_s, 0 if queued.slot else self._busy_until_s.get(queued.crossing.peer, 0))
 
     def _lose_slot(self, queued: Queued) -> None:
+        if (bundle := queued.crossing.bundle) and (oversize := self._to_blame(queued, bundle)):
+            job = bundle.piece.output.job
+            log_hold_up(self._host.log, "large_output", [self._host.name], [job], oversize)
         self.queue.take_slot_from(queued)
-        if (bundle := queued.crossing.bundle) and bundle.piece.is_oversize:
-            output = bundle.piece.output
-            log_hold_up(self._host.log, "large_output", [self._host.name], [output.job], output)
+
+    def _to_blame(self, queued: Queued, bundle: DataBundle) -> Output | None:
+        """Return the oversize output that has cost a piece its slot: its own, or one that ran into that slot."""
+        if bundle.piece.is_oversize:
+            return bundle.piece.output
+        output, until_s = self._overrun or (None, -math.inf)
+        return output if until_s > max(queued.ready_s, self._host.now() - _PUSHED_S) else None
 
     def _ask(self, queued: Queued, start_s: float) -> None:
         host, crossing, turn_id = self._host, queued.crossing, f"{self._boot_s}/{next(self._serial)}"
@@ -156,8 +168,10 @@ class Line:
             self.queue.discard(queued)
         self._out_s = start_s + duration_s
         self._turns[turn_id] = _Turn(queued, start_s, duration_s, host.frozen_s)
-        # A receiver that is to pass the piece on needs its route, even if it has the piece.
         bundle = crossing.bundle
+        if bundle and bundle.piece.is_oversize and queued.slot and self._out_s > queued.slot.end_s:
+            self._overrun = bundle.piece.output, self._out_s
+        # A receiver that is to pass the piece on needs its route, even if it has the piece.
         piece = (
             (bundle.piece.output, bundle.piece.index)
             if bundle and not bundle.source_route.route[1:]

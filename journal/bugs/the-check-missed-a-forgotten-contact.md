@@ -8,6 +8,6 @@
 
 **Fix.** A fault also hits a job if the satellite had a version before it, had not got that back, and therefore missed a contact of the job's plan. The check reads this from the `fleet_heard` events and from the contacts: see `audit/forgotten.py`.
 
-**Tests.** `test_a_fault_before_a_job_hit_it_only_if_it_booked_a_forgotten_pass`, which also shows that no other job is excused, and none by a reboot. A forgotten crosslink has no test of its own.
+**Tests.** `test_a_fault_before_a_job_hit_it_only_if_it_booked_a_forgotten_pass`, which also shows that no other job is excused, and none by a reboot. The rule has [since been narrowed](the-check-excused-any-missed-pass.md).
 
 **Cost.** None.

@@ -217,26 +217,26 @@ def test_a_request_for_a_turn_that_comes_twice_takes_the_line_once() -> None:
     assert line.grant(asked) == line.grant(asked) == msg.TurnAnswer("0/0", "granted", 2)
 
 
-@pytest.mark.parametrize(
-    ("is_oversize", "slot_s", "is_named"),
-    [(True, (20, 35), True), (True, (40, 45), False), (False, (20, 35), False)],
-    ids=["pushed", "after it has crossed", "not oversize"],
-)
-def test_a_piece_that_an_oversize_one_pushes_off_its_slot_has_its_job_named(
-    is_oversize: bool, slot_s: tuple[float, float], is_named: bool
-) -> None:
-    """The first piece needs 28 s, and has a slot of 20. The next loses its slot in every case."""
+def held_up(sender: str, slot: msg.Slot, *, is_oversize: bool = True) -> list[tuple[str, str, list[str]]]:
+    """Return what is logged when a piece from `A` needs 28 s for a slot of 20, and the next loses its `slot`."""
     network, logged, crossed = Network(), [], set()
-    network.machines[A].log = lambda _, **fields: logged.append(fields)
 
-    def carry(job: str, size_mb: float, slot: msg.Slot, *, is_oversize: bool) -> None:
+    def carry(sender: str, job: str, size_mb: float, slot: msg.Slot, *, is_oversize: bool) -> None:
+        network.machines[sender].log = lambda _, **fields: logged.append(fields)
         piece = replace(data_bundle().piece, output=Output(job, "ortho", 1), is_oversize=is_oversize)
         bundle, arrive = replace(data_bundle(), piece=piece), partial(crossed.add, job)
-        network.lines[A].carry(Crossing(B, size_mb, lambda: job not in crossed, arrive, True, bundle), slot)
+        network.lines[sender].carry(
+            Crossing(B, size_mb, lambda: job not in crossed, arrive, True, bundle), slot
+        )
 
-    carry("first", 350, msg.Slot(0, 20, 0), is_oversize=is_oversize)
-    carry("next", 250, msg.Slot(*slot_s, 0), is_oversize=False)
+    carry(A, "first", 350, msg.Slot(0, 20, 0), is_oversize=is_oversize)
+    carry(sender, "next", 250, slot, is_oversize=False)
     network.played()
     assert crossed == {"first", "next"}
-    said = [(one["kind"], one["job"], one["jobs"]) for one in logged]
-    assert said == [("large_output", "first", ["next"])] * is_named
+    return [(one["kind"], one["job"], one["jobs"]) for one in logged]
+
+
+def test_a_piece_that_an_oversize_one_pushes_off_its_slot_has_its_job_named() -> None:
+    assert held_up(A, msg.Slot(20, 35, 0)) == [("large_output", "first", ["next"])]
+    assert held_up(A, msg.Slot(20, 35, 0), is_oversize=False) == []
+    assert held_up(A, msg.Slot(40, 45, 0)) == []

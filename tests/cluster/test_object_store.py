@@ -26,6 +26,10 @@ def server() -> Iterator[Server]:
         yield running
 
 
+def have_all_uploaded(data: Path) -> bool:
+    return not any(holds(folder, PRODUCTS) for folder in (data / "disks/nodes").iterdir())
+
+
 def test_a_replaced_object_has_another_tag_and_no_error_tells_the_keys(
     server: Server, tmp_path: Path
 ) -> None:
@@ -64,7 +68,7 @@ def test_a_product_moves_to_the_store_once_that_works_and_is_served_saved_and_de
         eventually(lambda: events(data, "store_failing"))
         product = client.product("a")
         write_keys(server.settings.keys_file)
-        eventually(lambda: not any(holds(folder, PRODUCTS) for folder in (data / "disks/nodes").iterdir()))
+        eventually(lambda: have_all_uploaded(data))
         assert [bytes(server.store.get(name).bytes()) for name in server.names()] == [product]
         headers = {"Authorization": f"Bearer {fleet.token}", "Range": "bytes=10-"}
         for url in fleet.urls:
@@ -76,6 +80,8 @@ def test_a_product_moves_to_the_store_once_that_works_and_is_served_saved_and_de
         command("restore", tmp_path / "backup", "--fleet", fleet_file, "--data", copy := tmp_path / "copy")
         with up(fleet_file, copy), connect(copy) as rehearsal:
             eventually(lambda: len(server.names()) == 2)
+            # Another site's upload could land after the deletion, and this fleet does not live to delete it again.
+            eventually(lambda: have_all_uploaded(copy))
             rehearsal.delete_product("a")
             eventually(lambda: server.names() == names)
         assert client.product("a") == product

@@ -13,7 +13,7 @@ import gc
 import sys
 from collections.abc import Callable
 from functools import partial
-from itertools import repeat
+from itertools import groupby, pairwise, repeat
 
 from overfly.processes.forks import give_back_free_memory
 
@@ -39,11 +39,15 @@ def prepare_to_fork() -> None:
 
 
 def _plug_pools(size_bytes: int, make: Callable[[], object]) -> None:
-    """Make objects of one size until they fill a pool in order, which shows that it had been empty."""
-    plugs, in_order = [make()], 0
+    """Make objects of one size until they fill a pool in order, which shows that it had been empty.
+
+    Looking at them makes objects too, which may disorder two pools. So three are filled between two looks.
+    """
+    plugs, at_once, in_order = list[object](), 3 * _POOL_BYTES // size_bytes, 0
     while (in_order + 2) * size_bytes < 0.99 * _POOL_BYTES and len(plugs) < _MOST_PLUGS:
-        plugs.append(make())
-        in_order = in_order + 1 if id(plugs[-1]) - id(plugs[-2]) == size_bytes else 0
+        plugs.extend(make() for _ in repeat(None, at_once))
+        steps = groupby(id(later) - id(earlier) for earlier, later in pairwise(plugs[-at_once:]))
+        in_order = max((len(list(run)) for step, run in steps if step == size_bytes), default=0)
     _plugs.append(plugs)
 
 

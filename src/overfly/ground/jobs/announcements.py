@@ -5,6 +5,7 @@ If a leader dies before it has done that, the next one repeats it.
 
 import math
 
+from overfly.ground.estimation.booked_room import booked_room_mb
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs import actions as act
@@ -12,14 +13,12 @@ from overfly.ground.jobs.commands import Commands
 from overfly.ground.network.messages import Ended
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.repeats import end_fields
-from overfly.model.fleet import Fleet
 from overfly.model.job import JobRecord
 from overfly.model.messages import (
     EXPIRY_S,
     EndJobs,
 )
 from overfly.model.plan import Plan
-from overfly.resources.ledger import reserved_mb
 
 
 class Announcements:
@@ -45,7 +44,7 @@ class Announcements:
             "likely_by_s": record.likely_by_s,
             "spans": plan.spans(live.revisions[-1].at_s),
             "passes": plan.passes(fleet),
-            "room_mb": _room_mb(plan, fleet),
+            "room_mb": booked_room_mb(plan, fleet),
             **({"uplink_s": plan.uplink_s} if plan.uplink_s else {}),
             **_chosen_start(record, live),
         }
@@ -103,9 +102,3 @@ def drained_s(plan: Plan, told_s: float) -> float:
 def _chosen_start(record: JobRecord, live: LiveJob) -> dict[str, object]:
     """Return the job's start as a field of an event, if ground control has put it off."""
     return {"start_s": record.start_s} if live.waits_for_captures else {}
-
-
-def _room_mb(plan: Plan, fleet: Fleet) -> dict[str, int]:
-    """A plan reserves more than its outputs' declared sizes, if such outputs have turned out larger before."""
-    reserved = reserved_mb(fleet, plan.reservations)
-    return {node: max(mb, int(reserved.get(node, 0))) for node, mb in plan.room_mb(fleet).items()}

@@ -299,13 +299,16 @@ def test_a_played_run_with_a_replaced_host_passes_the_check(
         tmp_path / "faults.jsonl",
         tmp_path / "workload.jsonl",
     )
+    began_wall_s = time.monotonic()
     hosts.start(*NAMES)
     hosts.await_serving()
+    start_s = SPEED * (time.monotonic() - began_wall_s)
     hosts.stop(*NAMES)
-    for name in NAMES:  # That only warmed their caches.
+    for name in NAMES:  # That only warmed their caches, and showed how long they take to start.
         shutil.rmtree(tmp_path / name / "record")
 
-    from_s = round(bundle.cluster.mission_s(time.time())) + 15 * SPEED
+    # A host injects nothing until its nodes run, and the check wants each fault on time.
+    from_s = hosts.soon_s() + round(start_s)
     on_h1 = bundle.cluster.hosts[1].nodes[-1]
     write_faults(
         faults, [Fault(from_s, "dropout", on_h1, for_s=9000), Fault(from_s + 1, "miss", "a-001")], variation

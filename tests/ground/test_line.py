@@ -6,11 +6,13 @@ from itertools import count
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from overfly.ground.network import messages as msg
 from overfly.ground.network.border import vetted
 from overfly.ground.network.line import Line
 from overfly.ground.network.line_queue import Crossing
+from overfly.model.plan import Output
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.machine import Machine
 from overfly.simulation.timeline import Timeline
@@ -213,3 +215,28 @@ def test_a_piece_costs_a_station_no_more_for_the_many_that_wait_with_it() -> Non
 def test_a_request_for_a_turn_that_comes_twice_takes_the_line_once() -> None:
     line, asked = Network().lines[B], msg.AskTurn(A, "0/0", 0, 2, msg.Slot(0, 20, 0), 18, True, None)
     assert line.grant(asked) == line.grant(asked) == msg.TurnAnswer("0/0", "granted", 2)
+
+
+def held_up(sender: str, slot: msg.Slot, *, is_oversize: bool = True) -> list[tuple[str, str, list[str]]]:
+    """Return what is logged when a piece from `A` needs 28 s for a slot of 20, and the next loses its `slot`."""
+    network, logged, crossed = Network(), [], set()
+
+    def carry(sender: str, job: str, size_mb: float, slot: msg.Slot, *, is_oversize: bool) -> None:
+        network.machines[sender].log = lambda _, **fields: logged.append(fields)
+        piece = replace(data_bundle().piece, output=Output(job, "ortho", 1), is_oversize=is_oversize)
+        bundle, arrive = replace(data_bundle(), piece=piece), partial(crossed.add, job)
+        network.lines[sender].carry(
+            Crossing(B, size_mb, lambda: job not in crossed, arrive, True, bundle), slot
+        )
+
+    carry(A, "first", 350, msg.Slot(0, 20, 0), is_oversize=is_oversize)
+    carry(sender, "next", 250, slot, is_oversize=False)
+    network.played()
+    assert crossed == {"first", "next"}
+    return [(one["kind"], one["job"], one["jobs"]) for one in logged]
+
+
+def test_a_piece_that_an_oversize_one_pushes_off_its_slot_has_its_job_named() -> None:
+    assert held_up(A, msg.Slot(20, 35, 0)) == [("large_output", "first", ["next"])]
+    assert held_up(A, msg.Slot(20, 35, 0), is_oversize=False) == []
+    assert held_up(A, msg.Slot(40, 45, 0)) == []

@@ -6,10 +6,17 @@ from unittest.mock import Mock
 
 import pytest
 
+from overfly.dtn.store import Store
 from overfly.ground.records.schema import JOB
+from overfly.model.errors import Unreadable
 from overfly.model.messages import Poll
+from overfly.model.plan import Output
 from overfly.model.principal import FIRST_OPERATOR
+from overfly.model.timeouts import FROZEN_WALL_S
+from overfly.satellite.worker import SWEEP_S
+from tests.pieces import cut
 from tests.simulation.stage import chain
+from tests.simulation.test_ground_processing import two_tiles
 from tests.simulation.test_quotas import Services, later, outcomes
 from tests.simulation.test_shards import owner
 from tests.swarm.trial import Trial
@@ -133,6 +140,42 @@ def test_nothing_expires_at_a_station_while_its_clock_is_far_ahead(stage: Skewed
         stage.run(0.1)
 
 
+def cut_off_with_a_clock_two_days_ahead(stage: Skewed, station: str, for_s: float) -> None:
+    stage.isolate(station, for_s=for_s)
+    stage.run(5)
+    stage.clocks.ahead_s[station] = 48 * 3600
+    stage.run(for_s - 10)
+
+
+@pytest.mark.parametrize("which", [1, -1], ids=["site", "plain station"])
+def test_a_station_that_is_cut_off_deletes_no_unreadable_piece_by_a_clock_that_is_ahead(
+    stage: Skewed, monkeypatch: pytest.MonkeyPatch, which: int
+) -> None:
+    station = stage.world.fleet.stations[which].name
+    machine = stage.world.machines[station]
+    [(piece, data)] = cut(Output("x", "cap", 1), b"1", 1, 10, {}, 9e4)
+    held = machine.core.store.take(piece, data, "s-000")
+    monkeypatch.setattr("overfly.dtn.store.UNREADABLE_S", 0)
+    monkeypatch.setattr("overfly.dtn.store.UNREADABLE_WALL_S", 1)
+    monkeypatch.setattr(Store, "_checked", Mock(side_effect=Unreadable("Input/output error")))
+    machine.core.store.read(held)
+    stage.until("set_aside")
+    cut_off_with_a_clock_two_days_ahead(stage, station, 60)
+    assert not stage.all("released", job="x")
+    assert machine.core.store.read_unchecked(held) == data
+
+
+def test_a_station_that_is_cut_off_drops_no_step_by_a_clock_that_is_ahead(tmp_path: Path) -> None:
+    stage = Skewed(tmp_path, shape="ground")
+    stage.submit(FIRST_OPERATOR, [two_tiles() | {"not_before_s": 7200}])
+    [station] = (task.node for task in stage.plan("a").tasks if task.output.step == "join")
+    core = stage.world.machines[station].core
+    stage.run(10)
+    assert "a" in core.jobs()
+    cut_off_with_a_clock_two_days_ahead(stage, station, 2 * SWEEP_S)
+    assert "a" in core.jobs()
+
+
 def test_a_small_jump_of_the_leaders_clock_costs_no_shard_at_any_phase(stage: Skewed) -> None:
     leader = stage.leader()
     for _ in range(25):
@@ -140,3 +183,44 @@ def test_a_small_jump_of_the_leaders_clock_costs_no_shard_at_any_phase(stage: Sk
             stage.clocks.ahead_s[leader] = ahead_s
             stage.run(for_s)
     assert not stage.all("shard_lost") and not stage.all("failure")
+
+
+def with_a_bare_majority(folder: Path, patch: pytest.MonkeyPatch, shape: str) -> Skewed:
+    patch.setattr(Trial, "__init__", partialmethod(Trial.__init__, speed=1))
+    stage = Skewed(folder, shape=shape)
+    sites = stage.world.fleet.sites
+    stage.strike("reboot", *sites[len(sites) // 2 + 1 :])
+    stage.run(10)
+    return stage
+
+
+def jump(stage: Skewed, station: str, by_s: float) -> None:
+    stage.clocks.ahead_s[station] += by_s
+    membership, jumped_s = stage.world.machines[station].core.membership, stage.clocks.read(station)
+    membership.stepped_s = lambda: jumped_s
+
+
+@pytest.mark.parametrize(("shape", "ahead_s"), [("dense", 15), ("dense", 2e5), ("five-sites", 2e5)])
+def test_sites_that_are_down_do_not_help_a_leader_whose_clock_is_ahead_to_a_new_term(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, shape: str, ahead_s: float
+) -> None:
+    stage = with_a_bare_majority(tmp_path, monkeypatch, shape)
+    leader = stage.leader()
+    jump(stage, leader, ahead_s)
+    stage.run(30)
+    assert len(stage.all("elected")) == 1 and not stage.world.machines[leader].core.leads
+
+
+@pytest.mark.parametrize("trouble", ["resignation", "jump"])
+def test_a_bare_majority_whose_clocks_agree_soon_has_a_leader_again(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, trouble: str
+) -> None:
+    stage = with_a_bare_majority(tmp_path, monkeypatch, "dense")
+    if trouble == "jump":
+        for station in stage.world.fleet.stations:
+            jump(stage, station.name, 60)
+    else:
+        stage.ground_control.term.resign()
+    stage.run(FROZEN_WALL_S)
+    assert len(stage.all("elected")) == 2
+    assert outcomes(stage.submit(FIRST_OPERATOR, later("j", 2))) == {201: 2}

@@ -7,7 +7,6 @@ from tests.swarm.test_swarm import problems
 
 SEEDS = {
     "in a sparse fleet, new spares come as fast as surplus ones are deleted": 4400372,
-    "a delivery over limited lines is held up, and no cause is logged": 45307554,
 }
 
 

@@ -11,3 +11,6 @@
 **Tests.** `test_a_dry_run_of_a_standing_order_plans_its_first_period`.
 
 **Cost.** A first period that is over 30 days ahead cannot be planned, and its parts say so.
+
+**A second fix.** The first set only the window, so `--not-before` and the deadline of `--now` still counted from the dry run, and an order with `--now` was wrongly said not to fit.
+Independent testing of that fix (model-run) showed it. The jobs of the dry run now wait for the period to open.

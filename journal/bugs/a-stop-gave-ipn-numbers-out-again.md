@@ -21,3 +21,6 @@ The operator's bundle keeps it, and so does each backup.
 **Still open.** A fleet without `first_ipn` is addressed by name, and is not checked, so its exported plans may use a number again. Refusing its stops would
 force another form of address on it. Nor does a restore know the numbers in a backup of an earlier release, or of a node that joined after the backup.
 `tests/known_issues/test_given_out.py` has the bug's first test, which is of such a fleet.
+
+**A mistake in the fix.** A backup listed the nodes with the satellites first, and not by their numbers. After a satellite had joined, a restore on the current file was therefore
+accepted, and shifted every station's number. Independent testing of the fix (model-run) found it. See `test_a_satellite_that_has_joined_comes_last_in_a_snapshot_s_numbering`.

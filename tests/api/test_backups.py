@@ -17,6 +17,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.future import Future, spawn
 from overfly.model.pause import Pause
 from overfly.model.trail import Act, records_of
+from tests.new_orbits import Shift
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_outages import answer
 from tests.swarm.removing import with_settings
@@ -79,3 +80,12 @@ def test_a_snapshot_tells_which_ipn_numbers_have_been_given_out(tmp_path: Path) 
     site = stage.world.machines[stage.leader()].core
     numbering = answer(stage, spawn(_snapshot(site, ""))).numbering
     assert (numbering.first, numbering.names) == (100, site.fleet.names)
+
+
+def test_a_satellite_that_has_joined_comes_last_in_a_snapshot_s_numbering(tmp_path: Path) -> None:
+    with with_settings("first_ipn = 100"):
+        stage = Stage(tmp_path, chain(), shifts=[Shift(100, 400, {}, joining={"0": 60})])
+        stage.run(600)
+    site = stage.world.machines[stage.leader()].core
+    numbering = answer(stage, spawn(_snapshot(site, ""))).numbering
+    assert numbering.names == (*site.fleet.first.names, site.fleet.satellites[-1].name)

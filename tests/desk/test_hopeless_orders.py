@@ -31,7 +31,16 @@ async def test_a_dry_run_of_a_standing_order_plans_its_first_period(monkeypatch:
 
     world, planned, starts = World(), list[Job](), EPOCH + timedelta(7)
     monkeypatch.setattr(world, "quote", quote)
-    await ask(world, "POST", "/v1/order-quotes", **ORDER, schedule="FREQ=DAILY", starts=starts.isoformat())
+    await ask(
+        world,
+        "POST",
+        "/v1/order-quotes",
+        **ORDER,
+        schedule="FREQ=DAILY",
+        starts=starts.isoformat(),
+        not_before_s=600,
+    )
+    assert planned[-1].not_before_s == 7 * 86_400 + 600
     assert planned[-1].steps[0].window == (starts, starts + timedelta(1))
 
 

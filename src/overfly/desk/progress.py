@@ -18,8 +18,9 @@ from datetime import datetime, timedelta
 from msgspec.structs import replace
 
 from overfly.model.job import UNDER_WAY, ErrorBody, JobRecord
+from overfly.model.job_format import MAX_NOT_BEFORE_S
 from overfly.model.refusals import holds_for_every_job
-from overfly.orders.order import Order, OrderStatus, Part, StandingOrder
+from overfly.orders.order import Order, OrderStatus, Part, Period, StandingOrder
 from overfly.orders.parts import Cut
 from overfly.orders.recipes import Terms
 
@@ -46,6 +47,14 @@ def terms_of(order: Order, part: Part, now: datetime) -> Terms:
     """Return the terms of a part's job that is submitted `now`. Its `not_before_s` has run since the order."""
     not_before_s = max(0, order.terms.not_before_s - max(0, (now - order.created).total_seconds()))
     return replace(order.terms, key=part.job, not_before_s=not_before_s)
+
+
+def terms_ahead(terms: Terms, period: Period, now: datetime) -> Terms:
+    """Return the terms on which a job that is submitted `now` has the times of one of `period`, for a dry run."""
+    lead_s = max(0, (period.opens - now).total_seconds())
+    is_too_far = lead_s > MAX_NOT_BEFORE_S  # The refusal is then for the window.
+    not_before_s = terms.not_before_s + (0 if is_too_far else lead_s)
+    return replace(terms, window=(period.opens, period.closes), not_before_s=not_before_s)
 
 
 def _job_key(order_key: str, seed: str, number: int) -> str:

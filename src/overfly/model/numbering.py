@@ -28,8 +28,8 @@ class Numbering(Extensible, frozen=True):
 
     @classmethod
     def of(cls, fleet: Fleet) -> Self | None:
-        first = fleet.settings.first_ipn
-        return None if first is None else cls(first, basis_of(fleet), tuple(fleet.names))
+        first, in_order = fleet.settings.first_ipn, sorted(fleet.names, key=fleet.ipn_number)
+        return None if first is None else cls(first, basis_of(fleet), tuple(in_order))
 
     def with_joined(self, nodes: Iterable[str]) -> Self:
         return replace(self, joined=tuple(sorted({*self.joined, *nodes}.difference(self.names))))

@@ -6,7 +6,6 @@ from contextlib import suppress
 from typing import Annotated
 
 from fastapi import APIRouter, Query, Request, Response
-from msgspec.structs import replace
 
 from overfly.api.access import holder_of
 from overfly.api.description import Call
@@ -79,7 +78,7 @@ def order_routes(desk: Desk) -> APIRouter:
         )
         cuts = await requests.cuts_of(desk, asked, terms := requests.terms_of(desk, asked), who)
         await requests.check_terms(desk, asked.recipe, terms, cuts, who)
-        terms = replace(terms, window=(first.opens, first.closes)) if first else terms
+        terms = progress.terms_ahead(terms, first, await desk.ground.now()) if first else terms
         parts, capture_mb, last_wall_s = [], 0.0, time.monotonic() + HUNG_WALL_S
         for cut in cuts:
             answer = await _dry_run(desk, job := job_over(cut.tiles, asked.recipe, terms), who, last_wall_s)

@@ -9,6 +9,7 @@ import math
 import pytest
 from msgspec.structs import replace
 
+from overfly.model.almanac import Almanac, FleetVersion
 from overfly.model.contact import Contact
 from overfly.model.fleet import OpCost, Power
 from overfly.model.messages import (
@@ -16,6 +17,7 @@ from overfly.model.messages import (
     Poll,
 )
 from overfly.model.plan import Hop, Output, Target, Task, Transfer
+from overfly.model.roster import Fitting, RosterChange, hardware_of
 from overfly.model.variation import Variation
 from overfly.orbits.sky import Sky
 from overfly.simulation.disk import MemoryDisk
@@ -455,3 +457,24 @@ def test_the_record_shows_a_capture_without_output_and_the_beginning_of_every_ta
     b.until(200)
     assert not starts_s(b, "captured")
     assert starts_s(b, "drawing") == starts_s(b, "abandoned") == {"a": 100}
+
+
+def given_a_slew_limit_at(from_s: float) -> Bench:
+    """Return a satellite that turns in no time until `from_s`, and then as slowly as `AGILE` does."""
+    keys = hardware_of(AGILE)[B]
+    almanac = Almanac()
+    almanac.hear([FleetVersion.of(2, 0, from_s, (), nodes=RosterChange(fittings=(Fitting((B,), keys),)))])
+    return type("Refitted", (Bench,), {"true_orbits": almanac})()
+
+
+@pytest.mark.parametrize("from_s", [110, 117], ids=["during the capture", "after the capture"])
+@pytest.mark.parametrize(("north_deg", "is_taken"), [(0, True), (-6, False)])
+def test_under_its_first_slew_limit_it_turns_from_the_capture_before(
+    from_s: float, north_deg: float, is_taken: bool
+) -> None:
+    b = given_a_slew_limit_at(from_s)
+    b.is_told(command(capture("a", 100)))
+    b.until(116)
+    b.is_told(command(capture("b", 124.5, north_deg, issued_s=116)))
+    b.until(200)
+    assert starts_s(b, "captured") == {"a": 100} | ({"b": 124.5} if is_taken else {})

@@ -5,7 +5,7 @@ Only if the gauge is lost, or may be old, does the satellite allow for the longe
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -32,15 +32,22 @@ class Attitude:
     """Keeps each capture of one satellite far enough from those before it."""
 
     def __init__(
-        self, host: SatelliteHost, camera_at: Callable[[float], Camera], sky: Sky, idle_s: float
+        self,
+        host: SatelliteHost,
+        camera_at: Callable[[float], Camera],
+        sky: Sky,
+        idle_s: float,
+        last: Sequence[tuple[Target, float]] = (),
     ) -> None:
-        """The camera has taken nothing since `idle_s`."""
+        """The camera has taken nothing since `idle_s`. `last` has its latest targets, if known, with their times."""
         self._host, self._camera_at, self._sky = host, camera_at, sky
         camera = self._camera
         self._known_s = idle_s + camera.longest_turn_s if idle_s >= camera.capture_s else -math.inf
         self._looks: list[_Look] = []
         """Where captures ended within the longest turn. All count, since the latest may have been given up."""
-        if (reading := host.gauge.read()) and reading.pointing:
+        if last:
+            self._known_s, self._looks = -math.inf, [self._look(*look) for look in last]
+        elif (reading := host.gauge.read()) and reading.pointing:
             self._known_s = reading.pointing.known_s
             self._looks = [_Look(time_s, sight) for time_s, sight in reading.pointing.looks]
         self._record(self._looks)

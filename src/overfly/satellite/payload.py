@@ -38,6 +38,8 @@ _Image = tuple[Shot, Callable[[], bytes] | Spool]
 _PROMPT_S = 1
 """A capture has had to wait for a turn if that put it off by more than this."""
 _LOOK_AGAIN_S = 0.125
+_LOOKS_PER_CAPTURE = 2
+_MOST_LOOKS = 8 * _LOOKS_PER_CAPTURE
 _RAISE_RATIO = "raise the `output_ratio` of the plug-ins up to here that return more than it declares"
 _NO_CAMERA = hardware.Camera(max_off_nadir_deg=0, capture_s=math.inf)
 """What a relay has. It is given no capture, and could finish none in time."""
@@ -122,6 +124,8 @@ class Camera:
         self._sky = Sky(fleet, host.true_orbits)
         self._attitude: Attitude | None = None
         self._idle_s = host.now()
+        self._last_looks: list[tuple[Target, float]] = []
+        """Until turning takes any time, where the latest capture ended, and any that were given up since."""
         self._track_attitude()
         self._imager = imager
         self._supply = supply
@@ -140,7 +144,7 @@ class Camera:
     def _track_attitude(self) -> None:
         """Begin to keep track of where the camera points, if turning it takes any time by now."""
         if self._attitude is None and self._hardware(self._host.now()).longest_turn_s:
-            self._attitude = Attitude(self._host, self._hardware, self._sky, self._idle_s)
+            self._attitude = Attitude(self._host, self._hardware, self._sky, self._idle_s, self._last_looks)
 
     def prepare(self, execution: Execution) -> Callable[[], None] | None:
         task = execution.task
@@ -244,8 +248,14 @@ class Camera:
     def abandon(self, execution: Execution) -> None:
         """Note where the camera points. A capture that is being written to disk sees by itself that it must stop."""
         self._supply.stop(execution)
-        if self._attitude and execution.task.target:
-            self._attitude.looked(execution.task.target, self._host.now())
+        if execution.task.target:
+            self._looked(execution.task.target, self._host.now())
+
+    def _looked(self, target: Target, time_s: float) -> None:
+        if self._attitude:
+            self._attitude.looked(target, time_s)
+        else:
+            self._last_looks = [*self._last_looks, (target, time_s)][-_MOST_LOOKS:]
 
     def _finish(self, execution: Execution, images: dict[Output, _Image]) -> None:
         now_s, target = self._host.now(), execution.task.target
@@ -273,17 +283,16 @@ class Camera:
         except OverflyError as error:
             self._owner.failed(task, error)
             return
+        del self._last_looks[:-_LOOKS_PER_CAPTURE]
         angles = {"off_nadir_deg": shot.off_nadir_deg, "azimuth_deg": shot.azimuth_deg}
         self._owner.made(task, data, task.size_mb, {}, "captured", start=shot.time_s, **angles, **fields)
 
     def _turned(self, target: Target, start_s: float, now_s: float) -> dict[str, float]:
         """Note that a capture is over, and return the fields that its event has about the turn before it."""
-        if self._attitude is None:
-            return {}
-        turn_deg = self._attitude.turn_deg(target, start_s)
+        turn_deg = self._attitude.turn_deg(target, start_s) if self._attitude else None
         # On a busy host the capture is logged later than it ended. The next must keep its distance from both times.
-        self._attitude.looked(target, start_s + self._hardware(start_s).capture_s)
-        self._attitude.looked(target, now_s)
+        self._looked(target, start_s + self._hardware(start_s).capture_s)
+        self._looked(target, now_s)
         return {} if turn_deg is None else {"turn_deg": round(turn_deg, 1)}
 
     def _shot(self, task: Task, start_s: float) -> Shot:

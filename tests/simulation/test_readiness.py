@@ -1,17 +1,20 @@
 """A control site says that it is ready only once it holds all that it should."""
 
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
 from overfly.ground.products import sweep
 from overfly.ground.products.parts import put_product
+from overfly.ground.records.archive import segment_in
+from overfly.model.errors import Unreadable
 from overfly.model.future import spawn
-from overfly.model.ports import PRODUCTS
+from overfly.model.ports import PRODUCTS, SEGMENTS
 from overfly.simulation.disk import MemoryDisk
 from overfly.workloads.faults import Kind
 from tests.simulation.stage import PATIENCE_S, Stage, chain
-from tests.simulation.test_archive import until_archived
+from tests.simulation.test_archive import at_desk, fail_to_fetch, until_archived
 from tests.simulation.test_ground_faults import holders_of
 from tests.simulation.test_removals import holders
 from tests.swarm.removing import with_settings
@@ -171,3 +174,77 @@ def test_a_site_is_not_ready_while_it_has_yet_to_find_its_corrupt_products(
     until_ready(stage, site)
     disk = stage.world.machines[site].disk
     assert len(whole) > 5 and [key for key, _, data in whole if disk.get(PRODUCTS, key) != data] == []
+
+
+def with_an_archive(folder: Path) -> tuple[Stage, str]:
+    """Return a fleet with one segment that every site has checked, and a site that does not lead."""
+    stage = Stage(folder, chain(), shape="dense")
+    until_archived(stage)
+    stage.run(sweep.SWEEP_S - stage.now_s % sweep.SWEEP_S + 600)
+    until_ready(stage, *stage.world.fleet.sites)
+    return stage, next(site for site in stage.world.fleet.sites if site != stage.leader())
+
+
+def spoil_segment(stage: Stage, site: str) -> None:
+    disk = stage.world.machines[site].disk
+    disk.put(SEGMENTS, *next(disk.labels(SEGMENTS)), b"spoilt")
+    disk.sync()
+
+
+def has_intact_segment(stage: Stage, site: str) -> bool:
+    return segment_in(stage.world.machines[site].disk.get, 1) is not None
+
+
+def test_a_site_that_starts_before_it_can_read_the_records_reads_its_archive_before_it_is_ready(
+    tmp_path: Path,
+) -> None:
+    stage, site = with_an_archive(tmp_path)
+    spoil_segment(stage, site)
+    stage.isolate(site, for_s=60)
+    stage.strike("reboot", site, for_s=1)
+    stage.run(2)
+    until_ready(stage, site)
+    assert has_intact_segment(stage, site)
+
+
+@pytest.mark.parametrize("restarts", [True, False], ids=["after a start", "after one bad read"])
+def test_a_site_is_not_ready_while_it_cannot_replace_a_corrupt_segment(
+    tmp_path: Path, restarts: bool
+) -> None:
+    stage, site = with_an_archive(tmp_path)
+    spoil_segment(stage, site)
+    with pytest.MonkeyPatch.context() as patch:
+        for other in set(stage.world.fleet.sites) - {site}:
+            patch.setattr(stage.world.machines[other].core.archive, "read", Mock(side_effect=Unreadable))
+        if restarts:
+            stage.strike("reboot", site, for_s=1)
+        else:
+            assert at_desk(stage, site, "history", "a").code == 503
+        stage.run(1800)
+        assert not is_ready(stage, site)
+    until_ready(stage, site)
+    assert has_intact_segment(stage, site)
+
+
+def test_a_segment_that_is_corrupt_at_every_site_is_not_waited_for(tmp_path: Path) -> None:
+    stage, site = with_an_archive(tmp_path)
+    for each in stage.world.fleet.sites:
+        spoil_segment(stage, each)
+    stage.strike("reboot", site, for_s=1)
+    stage.run(2)
+    until_ready(stage, *stage.world.fleet.sites)
+    assert at_desk(stage, site, "history", "a").code == 503
+    until_ready(stage, site)
+
+
+def test_a_site_is_not_ready_while_it_lacks_a_segment_that_is_newer_than_its_last_check(
+    tmp_path: Path,
+) -> None:
+    stage, (site, _) = delivered(tmp_path)
+    assert not stage.all("archived")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(stage.world.machines[site].core.archive, "_take_next", fail_to_fetch)
+        stage.until("archived")
+        assert not is_ready(stage, site)
+    until_ready(stage, site)
+    assert has_intact_segment(stage, site)

@@ -23,7 +23,7 @@ from overfly.ground.records.catalogue import Catalogue
 from overfly.ground.records.reaper import Reaper
 from overfly.ground.records.registry import Registry
 from overfly.ground.records.removals import Removals
-from overfly.ground.records.schema import HEAD, head_of
+from overfly.ground.records.schema import HEAD, Head, head_of
 from overfly.ground.records.strays import expect_products_back
 from overfly.ground.sequencer.vitals import Vitals
 from overfly.ground.service.expiry import ExpiryService
@@ -148,14 +148,22 @@ class SiteCore(StationCore):
         if not self.serving:
             return "this site hears no leader; ask another"
         try:
-            await self.host.records.get(HEAD)
+            head = head_of(await self.host.records.get(HEAD))
         except Unavailable:
             return "this site has not caught up with the job records"
-        if not await self.scrubber.has_share_now():
+        if not (await self.scrubber.has_share_now() and await self._has_archive(head)):
             return "this site is checking or fetching its share of the archive and of the products"
         if not self._product_sweep.has_verified_the_disk:
-            return "this site is reading all of its products, as it does after a start or a bad read"
+            return "this site is reading all of its products and its archive, as it does after a start or a bad read"
         return None
+
+    async def _has_archive(self, head: Head) -> bool:
+        """Fetch the segments that have been sealed since the scrubber's round, and return whether all are here."""
+        try:
+            await self.archive.follow(head)
+        except Unavailable:
+            return False
+        return True
 
     def start(self) -> None:
         expect_products_back(self.host.disk)

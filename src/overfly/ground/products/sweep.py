@@ -34,13 +34,17 @@ class Sweep:
 
     @property
     def has_verified_the_disk(self) -> bool:
-        return self._bad_reads_before == self._products.bad_reads
+        return self._bad_reads_before == self._bad_reads
+
+    @property
+    def _bad_reads(self) -> int:
+        return self._products.bad_reads + self._archive.bad_reads
 
     async def work(self) -> None:
         host = self._host
         while True:
             await sleep(host, REST_WALL_S * host.speed)
-            due_s, bad_reads = host.now() + SWEEP_S, self._products.bad_reads
+            due_s, bad_reads = host.now() + SWEEP_S, self._bad_reads
             await self._read_products(after := (host.disk.label(_PLACE, _PLACE) or b"").decode())
             await self._read_segments()
             if not after:
@@ -65,7 +69,14 @@ class Sweep:
         disk.delete(_PLACE, _PLACE)
 
     async def _read_segments(self) -> None:
-        for number in range(1, self._archive.count + 1):
-            await sleep(self._host, REST_WALL_S * self._host.speed)
+        """A segment that cannot be replaced is a bad read in every sweep, until it is known to be lost."""
+        host, archive = self._host, self._archive
+        while not archive.has_counted:
+            await sleep(host, SILENT_WALL_S * host.speed)
+        for number in range(1, archive.count + 1):
+            await sleep(host, REST_WALL_S * host.speed)
+            bad_reads = archive.bad_reads
             with suppress(Unavailable):
-                await self._archive.segment(number)
+                await archive.segment(number)
+            if archive.bad_reads > bad_reads:
+                await sleep(host, _PAUSES_AFTER_A_BAD_READ * REST_WALL_S * host.speed)

@@ -168,13 +168,16 @@ class Archive:
         self.count = 0
         self.era = FIRST_ERA
         """The latest era of the records that this site's archive has been made to match."""
-        self._has_counted = False
+        self.has_counted = False
+        """Until then `count` is 0, whatever the disk holds. Counting takes the records."""
+        self.bad_reads = 0
+        """How often a segment was not intact here, unless it was already known to be lost."""
         self._lost: set[int] = set()
         """The segments that no site had when they were last asked for."""
 
     async def follow(self, head: Head) -> None:
         """Make this site's archive hold what `head` says. Raise `Unavailable` if a segment cannot be fetched."""
-        while (is_unmatched := not self._has_counted or self.era < head.era) or self.count < head.count:
+        while (is_unmatched := not self.has_counted or self.era < head.era) or self.count < head.count:
             if self._fetching is not None:
                 await self._fetching
                 continue
@@ -190,8 +193,8 @@ class Archive:
 
     async def _match(self, era: Era) -> None:
         """Count the segments on the disk that the records vouch for, and set aside those that must go."""
-        if not self._has_counted and era_in(self._disk.labels) == era and await self._is_count_vouched_for():
-            self.count, self.era, self._has_counted = count_in(self._disk.label), era, True
+        if not self.has_counted and era_in(self._disk.labels) == era and await self._is_count_vouched_for():
+            self.count, self.era, self.has_counted = count_in(self._disk.label), era, True
             return
         entries = read_all(self._host.records, DIGEST, _DIGESTS_PER_READ)
         digests = digests_in([(entry.key, entry.value) async for entry in entries])
@@ -201,7 +204,7 @@ class Archive:
         counted = count_in(self._disk.label)
         unmatched = (n for n in range(1, counted + 1) if n not in here or here[n] != digests.get(n))
         self.count = next(unmatched, counted + 1) - 1
-        self.era, self._has_counted = era, True
+        self.era, self.has_counted = era, True
         if is_from_before or is_in_the_way:
             for number in others:
                 self._set_aside(number)
@@ -250,6 +253,7 @@ class Archive:
             return await self._match(self.era)
         append_segment(self._disk, segment)
         self.count = segment.number
+        self._lost.discard(segment.number)
 
     def record(self, key: str) -> JobRecord | None:
         return record_in(self._disk.label, key, self._counted_digest)
@@ -267,7 +271,9 @@ class Archive:
         """Return a segment that this site holds. If it is corrupt, copy it from another site first."""
         segment = self._intact(number) if number <= self.count else await self._fetch(number)
         if segment is None:
+            self.bad_reads += number not in self._lost
             segment = await self._fetch(number)
+            self._lost.discard(number)
             _put_segment(self._disk, segment)
             self._on_damage(
                 f"Segment {number} of the archive did not match its checksum, and was copied again."

@@ -39,6 +39,10 @@ class Started(Logged):
     """A node has started."""
 
 
+class Elected(Logged):
+    """A site has begun to lead. A record need not have this event."""
+
+
 class FleetHeard(Logged, tag="fleet_heard"):
     """A node has heard a version of the fleet, or has found it on its disk. A record need not have this event."""
 
@@ -192,7 +196,7 @@ class Booked(JobEvent):
     passes: tuple[tuple[str, str, float], ...] = ()
     """The satellite, the station and the start of each pass that the plan uses."""
     room_mb: dict[str, float] = {}
-    """How much data the plan makes on each satellite or sends there."""
+    """How much room the plan has booked for the data that it makes on each satellite or sends there."""
     about: tuple[str, ...] = ()
     """If a new leader has taken over a repaired plan, the nodes that the repair was made to avoid."""
     uplink_s: float | None = None
@@ -348,7 +352,7 @@ Event = (
     Started | FleetChanged | Failure | Incident | Fault | Booked | Ordered | Replanned | Delivered | Failed
     | Captured | Computed | Saved | Superseded | Stored | Kept | Released | SetAside | ReadAgain
     | PassesDenied | DenialWithdrawn | RemovalAsked | RemovalFound | ProductDeleted | Expired | Uploaded
-    | Disturbance | SpareDeclined | FleetHeard | Abandoned | Drawing | Relayed
+    | Disturbance | SpareDeclined | FleetHeard | Abandoned | Drawing | Relayed | Elected
 )  # fmt: skip
 
 

@@ -24,7 +24,7 @@ def operator_routes(site: SiteCore, contacts: ContactPlan, metrics: Metrics) -> 
     return [
         fleet,
         outages,
-        orbit_routes(site.operators, contacts),
+        orbit_routes(site.operators, contacts, site.host.fleet_file),
         schedule_routes(site.operators),
         forecast_routes(site.operators, contacts.fleet.epoch),
         incident_routes(site.operators),

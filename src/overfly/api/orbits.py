@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fastapi import APIRouter, Request, Response
+from starlette.exceptions import HTTPException
 
 from overfly.aio.bridge import awaited
 from overfly.api.access import OBSERVERS_TOO, holder_of
@@ -18,16 +19,23 @@ from overfly.model.almanac import FleetVersion
 from overfly.model.element_file import parse_elements
 from overfly.model.errors import InputError
 from overfly.model.fields import convert
+from overfly.model.file_description import FileDescription
 from overfly.model.fleet import Elements, Fleet
 from overfly.model.fleet_file import parse_fleet_alone
 from overfly.model.job import Answer
-from overfly.model.new_orbits import MOST_AHEAD_S, NewOrbits, require_same_rules
+from overfly.model.new_orbits import (
+    MOST_AHEAD_S,
+    TEXT_BYTES,
+    NewOrbits,
+    require_same_files,
+    require_same_rules,
+)
 from overfly.model.preconditions import ORBITS_VERSION
 from overfly.model.roster import RosterChange
 from overfly.security.trust import require_free_names
 
 
-def orbit_routes(service: OperatorService, contacts: ContactPlan) -> APIRouter:
+def orbit_routes(service: OperatorService, contacts: ContactPlan, file: FileDescription | None) -> APIRouter:
     """The fleet of `contacts` is as its file has it, before any guard time is fitted to the clock's speed."""
     routes = APIRouter(prefix="/v1/orbits", tags=["operators"], dependencies=[OBSERVERS_TOO])
 
@@ -44,6 +52,10 @@ def orbit_routes(service: OperatorService, contacts: ContactPlan) -> APIRouter:
         precondition, now_s = precondition_of(request, routes.prefix), service.now_s
         with as_http_errors():
             asked = convert(await json_body(request), NewOrbits, "body")
+            if sum(len(text.encode()) for text in (asked.elements, asked.fleet) if text) > TEXT_BYTES:
+                raise HTTPException(
+                    413, f"the files may take {TEXT_BYTES} bytes at most; send less at a time"
+                )
             from_s = now_s if asked.from_s is None else asked.from_s
             if from_s > now_s + MOST_AHEAD_S and not asked.version:
                 raise InputError(f"from_s: is over a day away; give mission time, which is now {now_s:.0f} s")
@@ -51,6 +63,8 @@ def orbit_routes(service: OperatorService, contacts: ContactPlan) -> APIRouter:
             orbits, later, nodes = await asyncio.to_thread(
                 read_orbits, asked, contacts.fleet, max(from_s, now_s), now_s if may_wait else None
             )
+            if file is not None:
+                require_same_files(asked.checksums, file.world, "fleet")
         by = holder_of(request).signature
         answer = await awaited(
             service.change_orbits(

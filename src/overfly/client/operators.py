@@ -17,6 +17,7 @@ from overfly.model.decoding import read_text
 from overfly.model.errors import (
     InputError,
 )
+from overfly.model.file_description import file_checksums
 from overfly.model.fleet import Place
 from overfly.model.incident import Incidents
 from overfly.model.new_orbits import FleetVersions, NewOrbits
@@ -104,7 +105,7 @@ class OperatorCalls(JobCalls):
 
         The leaving nodes in `give_up` retire without being drained, and whatever only they hold is lost.
         """
-        from overfly.model.fleet_file import texts_of
+        from overfly.model.fleet_file import load_fleet, texts_of
 
         fleet, elements = texts_of(Path(file))
         return self._hand_in(
@@ -116,6 +117,7 @@ class OperatorCalls(JobCalls):
                 places=dict(places),
                 may_wait=may_wait,
                 give_up=tuple(give_up),
+                checksums=file_checksums(load_fleet(Path(file))),
             )
         )
 

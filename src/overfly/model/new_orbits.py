@@ -9,13 +9,16 @@ from overfly.model.almanac import FleetVersion, Manoeuvre
 from overfly.model.codec import Extensible
 from overfly.model.errors import InputError
 from overfly.model.fields import Table, Text
+from overfly.model.file_description import WorldDescription
 from overfly.model.fleet import Fleet, Settings
 from overfly.model.fleet_file import fitting_piece_mb
 from overfly.model.roster import RosterChange
 
 ORBITS = "/v1/orbits"
-ORBITS_BYTES = 4 << 20
-"""The most that an operator may hand in at once. That is the OMMs of some 15,000 satellites."""
+TEXT_BYTES = 4 << 20
+"""The most text that an operator may hand in at once. That is the OMMs of some 15,000 satellites."""
+ORBITS_BYTES = 2 * TEXT_BYTES + (1 << 20)
+"""The most that the request may take, in which each quote and line break of that text takes two bytes."""
 MOST_AHEAD_S = 86_400
 """New orbits may begin at most this far ahead. An ephemeris may plan manoeuvres for later."""
 
@@ -36,6 +39,8 @@ class NewOrbits(Table, frozen=True, omit_defaults=True):
     """Whether `from_s` may be put off until each satellite without crosslinks can have heard. Without one, it may."""
     give_up: tuple[Text, ...] = ()
     """Leaving nodes that are lost for good. They retire without being drained, and whatever only they hold is lost."""
+    checksums: dict[str, str] = {}
+    """Those of the scenes and the weather file that `fleet` names. Any that is given must be the running fleet's."""
 
 
 class ListedVersion(Extensible, frozen=True):
@@ -73,6 +78,15 @@ def require_same_rules(new: Fleet, running: Fleet, place: str) -> None:
     if key := next((key for key in ours if ours[key] != theirs[key]), None):
         raise InputError(
             f"{place}: `{key}` differs, but cannot change while a fleet runs; leave it as it was"
+        )
+
+
+def require_same_files(checksums: WorldDescription, running: WorldDescription, place: str) -> None:
+    """Raise `InputError` if a fleet file with these `file_checksums` names other files than the `running` one."""
+    if key := next((key for key in checksums if checksums[key] != running.get(key)), None):
+        raise InputError(
+            f"{place}: `{key}` names other data than the fleet has, which cannot change while it runs; "
+            "name the files that it was started with"
         )
 
 

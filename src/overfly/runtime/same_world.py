@@ -12,12 +12,11 @@ Everything else may change between starts and differ between hosts: the fleet's 
 
 import hashlib
 from collections.abc import Iterator
-from pathlib import Path
 
 import msgspec
 from msgspec import Struct
 
-from overfly.model.file_description import CHECKSUM, FileDescription, WorldDescription
+from overfly.model.file_description import CHECKSUM, FileDescription, WorldDescription, file_checksums
 from overfly.model.fleet import Fleet
 
 _FREE_TO_CHANGE = ("name", "policy", "settings", "scenes")
@@ -39,14 +38,11 @@ def describe_world(fleet: Fleet) -> WorldDescription:
     world = {key: text for key, text in _flatten(given | in_force) if not key.endswith(_LIMITS)}
     if settings.first_ipn is not None:
         world["overfly.first_ipn"] = str(settings.first_ipn)
+    world |= file_checksums(fleet)
     if fleet.scenes:
         from overfly.imaging.imagery import sidecar_checksum  # loads GDAL, which other fleets can do without
 
-        world["overfly.imagery"] = CHECKSUM + " ".join(_scene_checksums(fleet))
         world[SIDECARS] = CHECKSUM + sidecar_checksum(fleet.scenes)
-    if fleet.weather and fleet.weather.grib:
-        with Path(fleet.weather.grib).open("rb") as file:
-            world["weather.grib"] = CHECKSUM + hashlib.file_digest(file, "sha256").hexdigest()
     return world
 
 
@@ -56,15 +52,6 @@ def describe_file(fleet: Fleet, world: WorldDescription) -> FileDescription:
     given.pop("scenes", None)
     given["overfly"] = given.pop("settings", {})
     return FileDescription(world, {key: text for key, text in _flatten(given) if key not in world})
-
-
-def _scene_checksums(fleet: Fleet) -> Iterator[str]:
-    """Yield each scene's checksum. If there are several, yield their names too, which may hold their dates."""
-    for scene in map(Path, fleet.scenes):
-        with scene.open("rb") as file:
-            yield hashlib.file_digest(file, "sha256").hexdigest()
-        if len(fleet.scenes) > 1:
-            yield scene.stem
 
 
 def _flatten(table: dict[str, object], prefix: str = "") -> Iterator[tuple[str, str]]:

@@ -35,7 +35,7 @@ from overfly.simulation.replicas import ForkedReplicas
 from overfly.simulation.stepped_shards import SteppedShard
 from overfly.simulation.timeline import NOMINAL_SPEED
 from overfly.simulation.world import World
-from overfly.workloads.changes import read_changes, versions_of
+from overfly.workloads.changes import changes_to_play, versions_of
 from overfly.workloads.faults import read_faults, read_variation
 from overfly.workloads.scenario import RunStatus, Scenario
 from overfly.workloads.workload import MAX_TAIL_S, read_workload, run_limit_s
@@ -146,7 +146,7 @@ class Simulation:
         check_ops(fleet, stand_ins=True)
         workload = read_workload(scenario.workload_path)
         variation = read_variation(scenario.faults_path)
-        changes = read_changes(scenario.changes_path, fleet)
+        changes = changes_to_play(scenario.changes_path, fleet)
         roster = Almanac(versions := versions_of(changes)).roster(fleet)
         faults = read_faults(scenario.faults_path, roster)
         self.record = record = Record.create(

@@ -29,7 +29,7 @@ from overfly.runtime.launch.local import claim, deploy_locally, renew_credential
 from overfly.runtime.launch.up import publish_endpoints
 from overfly.runtime.layout import Folders
 from overfly.runtime.shipping.stock import published_plan
-from overfly.workloads.changes import read_changes, versions_of
+from overfly.workloads.changes import changes_to_play, versions_of
 from overfly.workloads.faults import Fault, read_faults, read_variation
 from overfly.workloads.scenario import RunStatus, Scenario
 from overfly.workloads.workload import read_workload
@@ -65,7 +65,7 @@ class _Run:
         self._on_status, self._aim, self._held = on_status, aim, held
         fleet = load_fleet(scenario.fleet_path)
         workload = read_workload(scenario.workload_path)
-        changes = read_changes(scenario.changes_path, fleet)
+        changes = changes_to_play(scenario.changes_path, fleet)
         self._versions = versions_of(changes)
         self._roster = Almanac(self._versions).roster(fleet)
         faults = read_faults(scenario.faults_path, self._roster)

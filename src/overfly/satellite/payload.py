@@ -135,6 +135,10 @@ class Camera:
     def duration_s(self, task: Task) -> float:
         return self._hardware(self._host.now()).capture_s
 
+    def has_outgrown_slot(self, task: Task) -> bool:
+        """A refit can do that. Ground control then takes the capture for lost, and may give the time after it away."""
+        return self.duration_s(task) > task.end_s - task.start_s + self._fleet.settings.hop_guard_s
+
     def _hardware(self, time_s: float) -> hardware.Camera:
         return (
             self._host.true_orbits.roster(self._fleet, time_s).capabilities[self._host.name].camera
@@ -386,6 +390,10 @@ class Processor:
         return input_bytes <= most_bytes(task.size_mb / ratio) or (
             self._fleet.has_plug_ins and input_bytes <= MEMORY_SHARE * self._host.room().memory_bytes
         )
+
+    def has_outgrown_slot(self, task: Task) -> bool:
+        """Only running a step shows how long it takes."""
+        return False
 
     def may_start_early(self, task: Task) -> bool:
         """Return whether the store has room, outside all reservations, for this and the other early outputs."""

@@ -33,6 +33,9 @@ class Work(Protocol):
     def duration_s(self, task: Task) -> float:
         """Return how long the task is expected to take."""
 
+    def has_outgrown_slot(self, task: Task) -> bool:
+        """Return whether the task is known to need more than its slot, so that it may run only where it harms none."""
+
     def prepare(self, execution: Execution) -> Callable[[], None] | None:
         """Start the task, and return what to call at its end. Return None if it cannot start now."""
 
@@ -166,7 +169,7 @@ class Unit:
         """Start `task` if it can run and may, and return whether it has. If not, it has lost its turn."""
         now_s, output = self._host.now(), task.output
         execution = Execution(self._host, task, self._work.duration_s(task))
-        execution.is_in_turn = self._order.is_in_turn(task)
+        execution.is_in_turn = self._order.is_in_turn(task) and not self._work.has_outgrown_slot(task)
         self._order.queued.discard(output)
         is_early = now_s < task.start_s and output not in self._postponed
         # The jobs that wait behind a slow step are named, and so may be pushed back.

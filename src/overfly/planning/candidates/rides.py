@@ -2,6 +2,9 @@
 
 A ride takes no camera time, no turn and no energy, so it is open to any job in any overflight. It lies within the
 tile's own access window, and so keeps to the job's start, its terms, and the time that its command needs.
+
+An exposure that was booked before a change of the fleet stays in the ledger until its last job has left it. It is no
+ride if the camera now takes another time for a capture, or has no time to turn to it or from it.
 """
 
 from collections.abc import Collection
@@ -17,10 +20,12 @@ from overfly.planning.candidates.opportunities import Load, can_store, finish
 from overfly.planning.candidates.overflights import Overflights, Scene
 from overfly.planning.problem.objective import Objective
 from overfly.planning.problem.prices import Prices
+from overfly.planning.problem.problem import Problem
 from overfly.planning.routing.network import Network
 from overfly.planning.tier import Tier
-from overfly.resources.kinds import CAMERA
-from overfly.resources.timelines import NEVER, Ints, Timelines
+from overfly.resources.exposures import flags_for
+from overfly.resources.kinds import CAMERA, Resources
+from overfly.resources.timelines import CAPTURE, NEVER, Ints, Row, Timelines
 
 _FRAME_SHARE = 0.99
 """A target keeps within this share of its distance from the aim, which allows for other figures of the Earth."""
@@ -38,6 +43,11 @@ class Ride(NamedTuple):
     window_end_s: int
     aim: Point
 
+    def row(self, resources: Resources) -> Row:
+        """Return the reservation of its exposure."""
+        camera, slot_s = resources.first.item(CAMERA, self.node), resources.capture_s.item(self.node)
+        return Row(camera, self.start_s, self.start_s + slot_s, 0, CAPTURE, 0, flags_for(self.aim))
+
 
 def find_rides(
     tier: Tier, scene: Scene, tiles: Collection[int], until_s: int, load: Load, limit_s: int
@@ -52,10 +62,15 @@ def find_rides(
     exposures, ends = np.concatenate(held), np.cumsum([0, *map(len, held)])
     captures = ((tile, scene.pipelines[tile].capture) for tile in tiles)
     targets = np.array([(tile, capture.lat, capture.lon) for tile, capture in captures], float)
-    found = _rides(
-        *tier.context, flights, exposures, ends, targets, ledger.resources.beside_km, load, limit_s
-    )
-    return sorted(Ride(*row[:6], row[6:]) for row in found)
+    cameras = ledger.resources.capture_s, ledger.resources.beside_km
+    found = _rides(*tier.context, flights, exposures, ends, targets, *cameras, load, limit_s)
+    rides = (Ride(*row[:6], row[6:]) for row in found)
+    return sorted(ride for ride in rides if _has_time_to_turn(tier.problem, ride))
+
+
+def _has_time_to_turn(problem: Problem, ride: Ride) -> bool:
+    turns = problem.limits.turns
+    return turns is None or not turns.in_the_way(ride.row(problem.ledger.resources))
 
 
 def all_ready_s(own_s: list[int], rides: list[Ride], count: int) -> int:
@@ -74,6 +89,7 @@ def _rides(
     exposures: Floats,
     ends: Ints,
     targets: Floats,
+    capture_s: Ints,
     beside_km: Floats,
     load: Load,
     limit_s: int,
@@ -86,6 +102,8 @@ def _rides(
     for flight, node in enumerate(flights.satellite):
         for i in range(ends[flight], ends[flight + 1]):
             start_s, end_s, tile = int(exposures[i, 0]), int(exposures[i, 1]), -1
+            if end_s - start_s != capture_s[node]:
+                continue
             lat, lon = exposures[i, 2], exposures[i, 3]
             for k in range(len(targets)):
                 other = int(targets[k, 0])

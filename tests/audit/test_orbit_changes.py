@@ -166,6 +166,39 @@ def test_less_hardware_excuses_only_a_job_that_needed_it(
         draft.breaks(Rule.LATE, "no lost hardware that the job had booked")
 
 
+@pytest.mark.parametrize(("given_back_s", "is_cause"), [(175, True), (60, False)])
+@pytest.mark.parametrize(
+    ("hardware", "lost"),
+    [
+        ("capture_s = 30", capture_at(195)),
+        ("max_off_nadir_deg = 25", capture_at(195)),
+        ("speedup = 0.5", _MASK),
+        ("antennas", {"nodes": [WORKER, "alpha"], "start_s": 300, "end_s": 500}),  # It takes place.
+    ],
+)
+def test_hardware_that_is_given_back_was_lost_to_a_job_that_was_named_before(
+    draft: Draft, hardware: str, lost: Line, given_back_s: float, is_cause: bool
+) -> None:
+    make_late(draft)
+    draft.fleet = draft.fleet.replace("antennas = 1", "antennas = 2")
+    change(draft, 50, 180, 0)
+    (second := draft.folder / "fleets/3").mkdir()
+    (second / "fleet.toml").write_text(text := (first := draft.folder / "fleets/2/fleet.toml").read_text())
+    if hardware == "antennas":
+        first.write_text(text.replace("antennas = 2", "antennas = 1"))
+    else:
+        first.write_text(f'{text}[[variant]]\nsatellites = ["{CAMERA}"]\n{hardware}\n')
+    with (draft.folder / "changes.jsonl").open("a") as file:
+        file.write("\n" + json.dumps({"at": given_back_s, "from": 180, "fleet": "fleets/3/fleet.toml"}))
+    draft.log(given_back_s + 1, "alpha", "fleet_changed", version=3, from_s=180)
+    blame(draft, 170, lost["nodes"][-1], "orbit_changed")
+    draft.event("failure")["lost"] = [lost]
+    if is_cause:
+        draft.passes()
+    else:
+        draft.breaks(Rule.LATE, "no lost hardware that the job had booked")
+
+
 def test_versions_of_other_satellites_add_no_work_to_judging_a_loss(draft: Draft) -> None:
     make_late(draft)
     draft.write()

@@ -92,9 +92,12 @@ class Audit:
         """Return the real size of each of the job's outputs."""
         return output_sizes_mb(job, self.fleet, self.record.variation.size_factor)
 
-    def hardware(self, node: str, time_s: float) -> Capabilities:
-        """Return what a node has by the fleet file that holds at a time."""
-        return self._almanac.roster(self.fleet, time_s).capabilities[node]
+    def hardware(self, node: str, time_s: float, version: int | None = None) -> Capabilities:
+        """Return what a node has by the fleet file that holds at a time, of all or of those up to `version`."""
+        almanac = self._almanac
+        if version is not None and version < almanac.roster_number:
+            almanac = almanac.up_to(max(version, almanac.joined_in(node)))
+        return almanac.roster(self.fleet, time_s).capabilities[node]
 
     def step_s(self, job: Job, step: Step, sizes_mb: dict[str, float], node: str, at_s: float = 0) -> float:
         """Return how long a processing step really takes on `node`, given the real sizes of the job's outputs."""

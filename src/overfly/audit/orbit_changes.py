@@ -50,7 +50,7 @@ def orbit_objection(audit: Audit, log: JobLog, failure: Failure) -> str | None:
     plans = [(version, plan) for version in versions for plan in log.plans_during(version.at_s, failure.t)]
     for version, plan in reversed(plans):
         for node in version.touched.intersection(failure.about, plan.nodes):
-            if HardwareLosses(audit, log, plan, node, version).confirm_any(failure):
+            if HardwareLosses(audit, log, plan, node, version, failure).confirm_any():
                 return None
             objection = "names no lost hardware that the job had booked"
         for satellite in set(failure.about).intersection(plan.nodes, version.satellites):

@@ -37,7 +37,9 @@ class OrbitLosses:
         self._captures = {step.id: step for step in (log.job.steps if log.job else ()) if step.op == CAPTURE}
 
     def confirm(self, lost: Lost) -> bool:
-        if not self.is_within_plan(lost) or (lost.step and lost.step not in self._captures):
+        if not self.is_within_plan(lost) or self.took_place(lost):
+            return False
+        if lost.step and lost.step not in self._captures:
             return False
         time_s = needed_s = np.append(np.arange(lost.start_s, lost.end_s), lost.end_s)
         if self._stations(lost):
@@ -80,7 +82,7 @@ class OrbitLosses:
         return max(start_s for start_s, _ in spans), min(end_s for _, end_s in spans)
 
     def is_within_plan(self, lost: Lost) -> bool:
-        """Return whether the plan used these nodes then, and the record does not show that nothing was lost."""
+        """Return whether the plan used these nodes then."""
         if (
             self._satellite not in lost.nodes
             or not set(lost.nodes) <= self._fleet.index.keys() & self._plan.nodes
@@ -88,9 +90,9 @@ class OrbitLosses:
             return False
         from_s, until_s = self.span(lost.nodes)
         is_named = len(set(lost.nodes)) == (1 if lost.step else 2)
-        return is_named and from_s - SKEW_S <= lost.start_s <= until_s + SKEW_S and not self._took_place(lost)
+        return is_named and from_s - SKEW_S <= lost.start_s <= until_s + SKEW_S
 
-    def _took_place(self, lost: Lost) -> bool:
+    def took_place(self, lost: Lost) -> bool:
         """Return whether the record has the contact, for as long and as fast as the plan needed it."""
         contact = self._audit.contact_from.get((lost.nodes[0], lost.nodes[-1], lost.start_s))
         return bool(contact and lost.needed_s and contact.end_s >= lost.needed_s and contact.mbps > lost.mbps)
@@ -111,7 +113,7 @@ class OrbitLosses:
         here = position(self._satellite)
         if lost.step:
             step, from_s = self._captures[lost.step], versions[-1].from_s if versions else -math.inf
-            if (camera := self._audit.hardware(self._satellite, from_s).camera) is None:
+            if (camera := self._audit.hardware(self._satellite, from_s, version).camera) is None:
                 return np.full(len(time_s), -math.inf)
             place, up = point(step.lat, step.lon)
             steepest_deg = min(camera.max_off_nadir_deg, step.max_off_nadir_deg or 90)

@@ -4,6 +4,7 @@ from datetime import timedelta
 from functools import partial
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
@@ -15,10 +16,13 @@ from overfly.ground.sequencer.preparation import Preparation
 from overfly.ground.sequencer.updates import Outlook, Update
 from overfly.ground.sequencer.version_records import first_orbits_entry, writes_for
 from overfly.model.almanac import Almanac, FleetVersion
+from overfly.model.file_description import CHECKSUM, FileDescription
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future, spawn
 from overfly.model.roster import RosterChange
 from overfly.model.trail import TrailQuery
+from overfly.runtime.same_world import SIDECARS
+from overfly.simulation.machine import Machine
 from tests.new_orbits import Shift
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_fleet_files import inherit, start_on, store_mb
@@ -218,6 +222,21 @@ def test_a_stop_whose_file_leaves_out_a_node_that_had_joined_retires_it(
     start_on(stage, first, with_stores(first, 70_000) if is_stop else first)
     stage.run(1000)
     assert (joiner in stage.ground_control.state.fleet.retired) == is_stop
+
+
+@pytest.mark.parametrize("key", ["overfly.imagery", SIDECARS, "weather.grib"])
+def test_the_first_file_undoes_no_change_though_its_scenes_or_its_weather_are_new(
+    tmp_path: Path, key: str
+) -> None:
+    shift = Shift(300, 400, {}, joining={"0": 500}, variant={"satellites": ["*"], "storage_mb": 90_000})
+    stage = Stage(tmp_path, chain(), shape="sparse", shifts=[shift])
+    stage.run(600)
+    for checksum in "12":
+        with patch.object(Machine, "fleet_file", FileDescription({key: CHECKSUM + checksum})):
+            Flight.restart(stage)
+    stage.run(1000)
+    fleet = stage.ground_control.state.fleet
+    assert fleet.joined and not fleet.leaving and fleet.capabilities["0"].storage_mb == 90_000
 
 
 def test_fresh_elements_in_a_stops_file_leave_a_planned_burn(tmp_path: Path) -> None:

@@ -2,6 +2,8 @@
 
 A stop is made with an edited copy of the latest fleet file. So if the world differs from that of the last leader,
 the file has the last word on every node's hardware. But no file brings a retired node back.
+
+The scenes and the weather that a file names can change with no edit of it. They alone make no stop.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
@@ -11,11 +13,12 @@ from msgspec.structs import replace
 
 from overfly.ground.records.schema import LAST_FILE
 from overfly.model import codec
-from overfly.model.file_description import BY_FILE, FileDescription, difference
+from overfly.model.file_description import BY_FILE, FileDescription, WorldDescription, difference
 from overfly.model.ports import SiteHost
 from overfly.model.trail import AnyEntry
 
 _MOST_KEYS_IN_TRAIL = 50
+_OF_NAMED_FILES = ("overfly.imagery", "weather.grib")
 
 
 class LastFile(codec.Extensible, frozen=True):
@@ -43,4 +46,8 @@ def start_after(record: bytes | None, host: SiteHost, retired: Iterable[str]) ->
     earlier = last.described or replace(own, world=host.unrecorded_world or own.world)
     changed = difference(earlier.world | earlier.tuning, own.world | own.tuning, _MOST_KEYS_IN_TRAIL)
     acts = [AnyEntry(host.now(), BY_FILE, "fleet_changed", "fleet file", changed)] if changed else []
-    return start._replace(is_after_stop=earlier.world != own.world, acts=acts)
+    return start._replace(is_after_stop=_as_written(earlier) != _as_written(own), acts=acts)
+
+
+def _as_written(file: FileDescription) -> WorldDescription:
+    return {key: "" if key.startswith(_OF_NAMED_FILES) else text for key, text in file.world.items()}

@@ -13,15 +13,18 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from overfly.contacts.notices import COMMITTED, Notice, NoticeFile
 from overfly.contacts.plan import ContactPlan
 from overfly.dtn.index import Held
 from overfly.dtn.proofs import Maker, Warrantor
 from overfly.model import codec
+from overfly.model.almanac import FleetVersion, basis_of
 from overfly.model.bundles import Piece
 from overfly.model.errors import InputError, Refused
 from overfly.model.fleet_file import load_fleet
 from overfly.model.plan import Output
 from overfly.model.ports import PIECES
+from overfly.model.roster import RosterChange
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.cluster import credentials
 from overfly.runtime.cluster import host as hosting
@@ -291,6 +294,16 @@ def test_the_first_token_of_a_busy_cluster_is_not_replaced(bundle: HostBundle) -
     assert HostBundle.open(bundle.folder / "hosts/g0").token == old
 
 
+def leave_a_piece(bundle: HostBundle, data: Path, node: str) -> None:
+    outputs = (Output("a", "cap", 1),)
+    warrantor = Warrantor(sealing_key(bundle.token.encode()), None)
+    maker = Maker(warrantor.keys_for(node), outputs, warrantor.warrant(node, outputs))
+    [(piece, part)] = maker.cut(Piece(outputs[0], 0, 1, 1, {"cap": 1}, 0, 9e4), b"x")
+    with closing(SqliteDisk(hosting.host_folders(data).node(node))) as disk:
+        disk.put(PIECES, "piece", codec.encode(Held("piece", piece, resting=True, source_routes=[])), part)
+        disk.sync()
+
+
 @pytest.mark.parametrize(
     ("name", "left"), [("g0", "a job"), ("o0", "a job"), ("o0", "a piece"), ("o0", "nothing")]
 )
@@ -315,15 +328,7 @@ def test_a_host_with_job_data_takes_new_keys_but_no_new_first_token(
         }
         write_with_spare(data / "status.json", json.dumps(status).encode())
     elif left == "a piece":
-        outputs = (Output("a", "cap", 1),)
-        warrantor = Warrantor(sealing_key(bundle.token.encode()), None)
-        maker = Maker(warrantor.keys_for(node), outputs, warrantor.warrant(node, outputs))
-        [(piece, part)] = maker.cut(Piece(outputs[0], 0, 1, 1, {"cap": 1}, 0, 9e4), b"x")
-        with closing(SqliteDisk(hosting.host_folders(data).node(node))) as disk:
-            disk.put(
-                PIECES, "piece", codec.encode(Held("piece", piece, resting=True, source_routes=[])), part
-            )
-            disk.sync()
+        leave_a_piece(bundle, data, node)
     credentials.update(bundle.folder, None)
     open_with(bundle.folder)
     (bundle.folder / "token").write_text("7f" * 24)
@@ -331,6 +336,25 @@ def test_a_host_with_job_data_takes_new_keys_but_no_new_first_token(
     with nullcontext() if left == "nothing" else pytest.raises(InputError, match="has a new first token"):
         open_with(bundle.folder)
     open_with(bundle.folder / "earlier/1")
+
+
+@pytest.mark.parametrize("has_retired", [True, False])
+def test_the_pieces_of_a_satellite_that_was_given_up_keep_no_new_first_token_out(
+    bundle: HostBundle, tmp_path: Path, has_retired: bool
+) -> None:
+    (data := tmp_path / "data").mkdir()
+    hosting.prepare_restored_host(data, bundle, 0)
+    folders, own = hosting.host_folders(data), bundle.folder / "hosts/o0"
+    leave_a_piece(bundle, data, node := min(HostBundle.open(own).host.nodes, key=FLEET.is_station))
+    removal = FleetVersion.of(2, 0, 0, (), nodes=RosterChange(leaving=(node,)))
+    versions = (replace(removal, given_up=(node,), settled_s=60.0) if has_retired else removal,)
+    folders.contacts.mkdir(parents=True, exist_ok=True)
+    NoticeFile(folders.contacts / COMMITTED, FLEET).write(Notice((0, 60), versions, basis_of(FLEET)))
+    (bundle.folder / "token").write_text("7f" * 24)
+    credentials.update(bundle.folder, None)
+    refusal = nullcontext() if has_retired else pytest.raises(InputError, match="has a new first token")
+    with refusal, ExitStack() as held:
+        hosting.open_folder(data, folders, HostBundle.open(own), held)
 
 
 def test_nor_can_the_sites_be_changed_in_a_bundle_of_an_earlier_version(bundle: HostBundle) -> None:

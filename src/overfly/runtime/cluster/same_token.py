@@ -7,9 +7,11 @@ The nodes would therefore take every earlier piece for a forgery, and delete it.
 from contextlib import suppress
 from pathlib import Path
 
+from overfly.contacts.notices import COMMITTED, NoticeFile
 from overfly.dtn.index import Held
 from overfly.dtn.proofs import is_genuine
 from overfly.model import codec
+from overfly.model.almanac import Almanac
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError, Unavailable
 from overfly.model.ports import PIECES, MakerKeys
@@ -33,8 +35,12 @@ def require_same_token(
     """Raise `InputError` if the host would lose job data. `last_key` is empty if the file `status` names none."""
     if (key := ground_key(bundle)) in (last_key, ""):
         return
-    # A satellite that was down does not count as busy.
-    satellites = (folders.node(name) for name in bundle.host.nodes if not bundle.fleet.is_station(name))
+    # A satellite that was down does not count as busy. One that has retired will never let go of what it has.
+    roster = Almanac(NoticeFile(folders.contacts / COMMITTED, bundle.fleet).read().versions).roster(
+        bundle.fleet
+    )
+    serving = (name for name in bundle.host.nodes if name not in roster.retired)
+    satellites = (folders.node(name) for name in serving if not bundle.fleet.is_station(name))
     if (last_key and was_busy) or any(_has_only_strange_pieces(folder, key) for folder in satellites):
         raise InputError(
             f"{bundle.folder}: has a new first token, which would void the data of the jobs that were under way when "

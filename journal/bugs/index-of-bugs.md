@@ -103,6 +103,8 @@
 | [a mended copy was not read back](a-mended-copy-was-not-read-back.md) | its site was ready though it could not read it |
 | [a first copy was not read back](a-first-copy-was-not-read-back.md) | a site was ready on a new disk that could not read its products |
 | [pieces went before their product was read back](pieces-went-before-their-product-was-read-back.md) | they stay now |
+| [a site was ready without reading its archive](a-site-was-ready-without-reading-its-archive.md) | it read the segments while it still counted none |
+| [a station that was cut off expired data](a-cut-off-station-expired-data.md) | nobody had confirmed its clock |
 
 ## Wrong answers
 
@@ -323,6 +325,18 @@
 | [a repeat was called invalid](a-repeat-was-called-invalid.md) | the fleet no longer had its operation |
 | [an offer of HTTP/2 lost the body](offer-of-http-2-lost-the-body.md) | a valid job got 422 |
 | [the way to a station was overlooked](way-to-a-station-was-overlooked.md) | a job that only a station could finish was refused for too few overflights |
+| [a wrong clock won a term](a-wrong-clock-won-a-term.md) | a site that was down counted as agreeing with it |
+| [a hole in a `change` counted as seen](a-hole-in-a-change-counted-as-seen.md) | a product now notes what it could not judge; partly open |
+| [an order was delivered though its job was forgotten](order-delivered-though-its-job-was-forgotten.md) | no change tells of a record that is gone |
+| [the fleet's description went by a wrong clock](the-fleets-description-went-by-a-wrong-clock.md) | it now leaves the time out |
+| [joining a team took one's own key](joining-a-team-took-ones-own-key.md) | the leader knew only the team's name |
+| [removing a webhook took the team's](removing-a-webhook-took-the-teams.md) | one name fitted two |
+| [a standing dry run was for now](a-standing-dry-run-was-for-now.md) | it dropped the first period |
+| [lists stopped without a word](lists-stopped-without-a-word.md) | only one of four looked for more |
+| [a refit moved old capture times](a-refit-moved-old-capture-times.md) | the item took today's camera |
+| [a change of the fleet ignored other scenes](a-fleet-change-ignored-other-scenes.md) | it is now refused |
+| [a new scene counted as a stop](a-new-scene-counted-as-a-stop.md) | the nodes that had joined were retired |
+| [a file of orbits under 4 MB was refused](a-file-of-orbits-under-4-mb-was-refused.md) | the limit counted its escaped quotes |
 
 ## Security holes, crashes and hangs
 
@@ -457,6 +471,9 @@
 | [a scene kept nodes from starting](scene-kept-nodes-from-starting.md) | each node judged every scene as it started |
 | [the weather was the user's own file](the-weather-was-the-users-file.md) | once it was moved, jobs failed and satellites did not start again |
 | [a fault on a full disk killed the launcher](a-fault-on-a-full-disk-killed-the-launcher.md) | a mapped file had holes |
+| [a restored fleet took sessions for old ports](a-restored-fleet-took-sessions-for-old-ports.md) | a backup now names them; partly open |
+| [a move was timed by a pass in an outage](a-move-was-timed-by-a-pass-in-an-outage.md) | its satellite never heard of it |
+| [a retired satellite kept a new token out](a-retired-satellite-kept-a-new-token-out.md) | its pieces counted as jobs under way |
 
 ## Other broken promises
 
@@ -626,3 +643,21 @@
 | [a forgotten product kept out the next](a-forgotten-product-kept-out-the-next.md) | a site asked by key whether it had a large product |
 | [a new job taken for an ended one](a-new-job-taken-for-an-ended-one.md) | after an accepted loss, nodes refused a key that they remembered as ended |
 | [a later job's empty command was ignored](an-empty-command-was-ignored.md) | it counted as issued at 0, and so before a forgotten job's end |
+| [a share at one place held up all](a-share-at-one-place-held-up-all.md) | every limit was taken to hold everywhere |
+| [a satellite that was down failed an order](a-satellite-that-was-down-failed-an-order.md) | its absence counted as the job's own fault |
+| [a delivery waited for a planner](a-delivery-waited-for-a-planner.md) | a request for a repair can now be withdrawn |
+| [a ride on an outdated exposure](a-ride-on-an-outdated-exposure.md) | each repair chose it again |
+| [a first slew limit cost a capture](a-first-slew-limit-cost-a-capture.md) | the satellite assumed the longest turn |
+| [an oversize piece took a slot unseen](an-oversize-piece-took-a-slot-unseen.md) | the sender now names the job; partly open |
+| [the record understated booked room](the-record-understated-booked-room.md) | it gave the declared sizes |
+| [the check excused any missed pass](the-check-excused-any-missed-pass.md) | the record now lists what was not heard of |
+| [the check let a retired node store a piece](a-retired-node-could-store-as-it-started.md) | only one that it finds is excused |
+| [the check missed the election after a partition](the-check-missed-the-election-after-a-partition.md) | it rejected true delays |
+| [the check forgot hardware that came back](the-check-forgot-hardware-that-came-back.md) | it judged by versions that came later |
+| [what the check still lets through](what-the-check-still-lets-through.md) | open |
+| [room is called taken after it is free](room-is-called-taken-after-it-is-free.md) | open |
+| [a spare pressed for a copy that was not lost](a-spare-pressed-for-a-copy-that-was-not-lost.md) | open |
+| [spares outran their deletion](spares-outran-their-deletion.md) | open |
+| [plugs that never ended](plugs-that-never-ended.md) | each node had 8 MB more than it needed |
+| [a test passed only on a slow host](a-test-passed-only-on-a-slow-host.md) | any overrun excused any late client |
+| [tests that raced their fleets](tests-that-raced-their-fleets.md) | one deleted before an upload had ended, and one had its faults due too soon |

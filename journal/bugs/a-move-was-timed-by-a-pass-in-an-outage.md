@@ -11,3 +11,5 @@
 **Tests.** `test_a_large_move_is_not_timed_by_a_pass_in_an_announced_outage`.
 
 **Cost.** Such a move begins later. An outage that nobody has announced can still strand the satellite.
+
+**What remains.** Passes are sought only a day ahead. During an outage that lasts longer, the move begins at once. See `tests/known_issues/test_moves.py`.

@@ -11,3 +11,6 @@
 **Tests.** `test_a_capture_keeps_its_end_once_the_cameras_have_been_refitted`.
 
 **Cost.** None.
+
+**What remains.** A stop or a restore on a fleet file with another `capture_s` still moves the end, since the earlier file is then no version of the fleet.
+The product would have to state it, which changes every checksum. See `tests/known_issues/test_old_items.py`.

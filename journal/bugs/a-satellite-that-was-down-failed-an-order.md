@@ -12,3 +12,5 @@ Taking any node that is down for a cause would have kept every hopeless order wa
 **Tests.** `test_a_refusal_says_if_the_only_satellite_with_the_view_is_down`.
 
 **Cost.** One more search for such a refusal, while any node is away.
+
+**A second fix.** Independent testing of the first (model-run) showed that the part still failed if that satellite's camera was booked as well. A second refusal that may pass now takes the place of the first.

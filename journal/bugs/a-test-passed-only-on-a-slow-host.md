@@ -13,3 +13,7 @@ a restart may take, since the clients measure no lag of their own.
 **Test.** `test_an_overrun_excuses_a_late_client_only_as_far_as_its_lag_goes`.
 
 **Cost.** Each of the two tests waits up to half a minute more.
+
+**The same mistake elsewhere.** Independent testing of the fix (model-run) showed that an overrun of a millisecond also excused a fault that never began. That now has the same bound:
+see `test_a_short_overrun_excuses_no_fault_that_never_began`. A fault that begins or ends late, and a node that restarts late, still have none, since no bound was shown to hold on a busy host.
+`tests/known_issues/test_lenient_check.py` shows that.

@@ -59,6 +59,13 @@ def test_faults_are_those_that_were_asked_for(draft: Draft) -> None:
     draft.breaks(Rule.FAULTS, "not in faults.jsonl")
 
 
+def test_a_short_overrun_excuses_no_fault_that_never_began(draft: Draft) -> None:
+    draft.faults.append({"at": 20, "kind": "dropout", "node": SPARE})
+    draft.log(30, CAMERA, "failure", kind="overrun", about=[CAMERA], jobs=[], lag_s=0.001)
+    draft.call(9000, "status", 200, status="delivered")
+    draft.breaks(Rule.FAULTS, "never began")
+
+
 def test_violations_are_capped_and_counted(draft: Draft) -> None:
     draft.contacts += [["e-005", "e-007", 700 * i, 700 * i + 500, 10, 0] for i in range(25)]
     verdict = check(draft.write())

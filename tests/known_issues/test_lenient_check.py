@@ -2,7 +2,8 @@
 
 from pathlib import Path
 
-from tests.audit.records import CAMERA, WORKER, Draft
+from overfly.audit.verdict import Rule
+from tests.audit.records import CAMERA, SPARE, WORKER, Draft
 from tests.audit.test_feasibility import blame, make_late
 from tests.known_issues.marks import known_issue_with_control, promised
 
@@ -32,3 +33,17 @@ def test_a_paused_sender_has_no_airtime(tmp_path: Path, is_triggered: bool) -> N
     verdict = draft.verdict()
     with promised():
         assert not verdict.ok
+
+
+@known_issue_with_control("the injector measures no lag, so any overrun excuses a fault that is late")
+def test_a_short_overrun_excuses_no_fault_that_lasts_an_hour_too_long(
+    tmp_path: Path, is_triggered: bool
+) -> None:
+    (draft := Draft(tmp_path)).fault(20, "blackout", SPARE, 3620)
+    draft.faults[0]["for_s"] = 20
+    draft.call(9000, "status", 200, status="delivered")
+    if is_triggered:
+        draft.log(50, CAMERA, "failure", kind="overrun", about=[CAMERA], jobs=[], lag_s=0.001)
+    verdict = draft.verdict()
+    with promised():
+        assert Rule.FAULTS in verdict.counts

@@ -162,7 +162,8 @@ def test_a_change_is_refused_if_it_would_look_back_to_its_own_future(tmp_path: P
     assert stage.ask(stage.leader(), "submit", "b", later).code == 201
 
 
-def test_a_refusal_says_if_the_only_satellite_with_the_view_is_down(tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_booked", [False, True])
+def test_a_refusal_says_if_the_only_satellite_with_the_view_is_down(tmp_path: Path, is_booked: bool) -> None:
     stage = Stage(tmp_path, chain())
     stage.until("admitted")
 
@@ -174,11 +175,14 @@ def test_a_refusal_says_if_the_only_satellite_with_the_view_is_down(tmp_path: Pa
         task for task in stage.ground_control.sequencer.jobs.saved["b"].live.plan.tasks if task.target
     )
     glimpse = window((capture.start_s - 60) / HOUR_S, (capture.end_s + 60) / HOUR_S)
+    for number in range(100 * is_booked):
+        if within(f"crowd-{number}", window=glimpse, lat=-20 + 0.3 * (-1) ** number + number / 50).is_refusal:
+            break
     stage.strike("reboot", capture.node, for_s=4 * HOUR_S)
     while capture.node not in stage.ground_control.state.to_avoid():
         stage.run(60)
-    refusal = within("c", window=glimpse)
-    assert refusal.is_refusal and refusal.may_pass and capture.node in refusal.reason, refusal
+    refusal = within("c", window=glimpse, lat=-20 - is_booked)
+    assert refusal.is_refusal and refusal.may_pass and (is_booked or capture.node in refusal.reason), refusal
     refusal = within("d", window=glimpse, lon=-50, max_off_nadir_deg=5)
     assert refusal.is_refusal and not refusal.may_pass, refusal
 

@@ -106,10 +106,7 @@ def _check_submitted(audit: Audit, log: JobLog) -> None:
         audit.flag(Rule.CLIENTS, f"job {log.key}: in the workload at {at_s:.1f} s, but never submitted")
         return
     sent_s = log.submits[0].sent
-    # The clients measure no lag of their own, so on a host that is behind they get as long as a restart may take.
-    lags_s = audit.lags_s(at_s, sent_s + audit.tolerance.act_s)
-    allowed_s = max(lags_s) + audit.tolerance.recovery_s if lags_s else audit.tolerance.act_s
-    if not at_s - SKEW_S <= sent_s <= at_s + allowed_s:
+    if not at_s - SKEW_S <= sent_s <= at_s + audit.allowed_delay_s(at_s, sent_s):
         audit.flag(
             Rule.CLIENTS, f"job {log.key}: in the workload at {at_s:.1f} s, but sent at {sent_s:.1f} s"
         )

@@ -78,9 +78,14 @@ class Audit:
         first = self._first_overrun(from_s)
         return self.overruns[first].t if first < len(self.overruns) else math.inf
 
-    def lags_s(self, from_s: float, until_s: float) -> list[float]:
-        """Return the lags of the overruns that any node logged in this span."""
-        return [f.lag_s for f in self.overruns[self._first_overrun(from_s) : self._first_overrun(until_s)]]
+    def allowed_delay_s(self, due_s: float, done_s: float) -> float:
+        """Return how late a client or the fault injector may act, given the overruns until it did.
+
+        They measure no lag of their own. So on a host that is behind, they get its lag and the time for a restart.
+        """
+        act_s = self.tolerance.act_s
+        overruns = self.overruns[self._first_overrun(due_s) : self._first_overrun(done_s + act_s)]
+        return max((overrun.lag_s + self.tolerance.recovery_s for overrun in overruns), default=act_s)
 
     def _first_overrun(self, from_s: float) -> int:
         return bisect_left(self.overruns, from_s, key=lambda overrun: overrun.t)

@@ -42,7 +42,7 @@ def _check_schedule(audit: Audit) -> None:
     for fault in audit.record.scheduled_faults or ():
         nodes = fault.nodes or (fault.node or "",)
         if not (alike := injected.get((fault.kind, frozenset(nodes), fault.at))):
-            if _overdue(audit, fault.at, end_s):
+            if _overdue(audit, fault.at, end_s) or end_s > fault.at + audit.allowed_delay_s(fault.at, end_s):
                 audit.flag(
                     Rule.FAULTS, f"the {fault.kind} of {', '.join(nodes)} at {fault.at:g} s never began"
                 )

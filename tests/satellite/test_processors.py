@@ -21,6 +21,9 @@ class Work:
     def duration_s(self, task: Task) -> float:
         return task.end_s - task.start_s
 
+    def has_outgrown_slot(self, task: Task) -> bool:
+        return False
+
     def prepare(self, execution: Execution) -> Callable[[], None]:
         assert execution.task.output not in self.started_s
         self.started_s[execution.task.output] = execution.start_s

@@ -211,6 +211,18 @@ def test_sites_that_are_down_do_not_help_a_leader_whose_clock_is_ahead_to_a_new_
     assert len(stage.all("elected")) == 1 and not stage.world.machines[leader].core.leads
 
 
+@pytest.mark.parametrize(("gain_s", "still_leads"), [(0.05, True), (2, False)])
+def test_the_leader_of_a_bare_majority_resigns_once_its_clock_has_drifted_far(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, gain_s: float, still_leads: bool
+) -> None:
+    stage = with_a_bare_majority(tmp_path, monkeypatch, "dense")
+    leader = stage.leader()
+    for _ in range(600):
+        stage.clocks.ahead_s[leader] += gain_s / 10
+        stage.run(0.1)
+    assert len(stage.all("elected")) == 1 and stage.world.machines[leader].core.leads == still_leads
+
+
 @pytest.mark.parametrize("trouble", ["resignation", "jump"])
 def test_a_bare_majority_whose_clocks_agree_soon_has_a_leader_again(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, trouble: str

@@ -19,6 +19,7 @@ touch with, both ways.
 - Nor does it stand against another while it lags. A starved site would take its own stalls for the leader's silence.
 - A leader whose clock is set back resigns. Its timers would not fire, and it would plan for a time that has passed.
   So does one whose clock jumps ahead, which would take for over what is still to come.
+  So does one whose clock has drifted from another site's, unless a majority agrees with it.
 - A site that has for some seconds reached more than the claimant takes over. Reach is bounded, so that settles.
 """
 
@@ -141,6 +142,8 @@ class Election:
         """
         host, first_tries = self._host, self._membership.first_tries
         while True:
+            if self._leader and self._membership.has_disputed_clock and not self._membership.has_just_woken:
+                self._leader.term.resign()
             self._notice_end()
             is_renewing, asked_s = self._kept is not None, host.now()
             self._compare_reach()

@@ -224,6 +224,11 @@ class Membership:
         is_too_soon = host.now() < set_s + _SHUT_OUT_WALL_S * host.speed
         return self._is_vouched_for(tolerated_s(host) if is_too_soon else math.inf)
 
+    @property
+    def has_disputed_clock(self) -> bool:
+        """Whether a site's clock differs from this one's, and too few agree with this one to show which is right."""
+        return any(map(self._differs, self._sites)) and not self._is_vouched_for()
+
     def _is_vouched_for(self, behind_s: float = math.inf) -> bool:
         """Return whether most sites are in touch, and have clocks that agree and are at most `behind_s` behind."""
         in_touch = (site for site in self._sites if site == self._host.name or self.hears(site))

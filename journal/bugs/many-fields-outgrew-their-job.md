@@ -14,7 +14,10 @@
 
 **The second fix.** Beyond about 250 fields in a tile or 900 in a job, fields were still merged: the outlines of 2,025 fields had six times their ground. Widening now stops at 300 m, and at a fifth of the narrowest gap between two polygons, though 45 m is always allowed.
 A part whose outlines then do not fit in a job is halved, even within a tile, and an order that needs over 20,000 positions is refused.
-The tests are `test_thousands_of_fields_are_captured_without_the_ground_between_them`, `test_a_ragged_edge_is_never_widened_into_its_bays` and `test_more_fields_than_an_order_can_outline_are_refused`.
+The tests are `test_thousands_of_fields_are_captured_without_the_ground_between_them`, `test_a_ragged_edge_is_never_widened_into_its_bays` and `test_only_more_fields_than_an_order_can_outline_are_refused`.
 
 **Its cost.** Such an area has more parts, and so more files. STAPI and `write_job`, which make one job, refuse it. A very ragged region that used to be rounded off by kilometres may be refused: a made-up coast of 9,300 km needed 17,926 positions.
 Polygons that are under about 90 m apart may still be joined.
+
+**The limit was too low.** Independent testing of the second fix (model-run) found real areas that it refused, and that `b34e4619` took. Norway from Natural Earth needs 23,093 positions,
+Greece and Dalmatia from GSHHG 26,599 and 35,772, and 2,000 round fields 24,353. Outlines are still widened towards 20,000, but an order is refused only beyond 60,000, which take about 1.2 MB of the records.

@@ -128,9 +128,12 @@ def test_a_ragged_edge_is_never_widened_into_its_bays() -> None:
     assert ground.covers(comb) and comb.buffer(0.006).covers(ground)
 
 
-def test_more_fields_than_an_order_can_outline_are_refused() -> None:
+def test_only_more_fields_than_an_order_can_outline_are_refused(monkeypatch: pytest.MonkeyPatch) -> None:
+    area = fields(72, 2)
+    assert captured(cut_into_parts(list(area.geoms))).covers(area)
+    monkeypatch.setattr("overfly.orders.parts._MOST_POSITIONS", 20_000)
     with pytest.raises(InputError, match="outlines may have 20,000 positions"):
-        cut_into_parts(list(fields(72, 2).geoms))
+        cut_into_parts(list(area.geoms))
 
 
 @pytest.mark.parametrize("is_redrawn", [False, True])

@@ -34,8 +34,8 @@ from overfly.orders.recipes import TILE_MB
 MAX_ORDER_TILES, MAX_PARTS = 2000, 500
 _SIDE_TILES = 3
 """A part is at most so many tiles wide and high. If tiles are larger than `TILE_MB`, it has fewer."""
-_MAX_POSITIONS = 20_000
-"""The most positions in all the outlines of an order, which the records hold while it is under way."""
+_USUAL_POSITIONS, _MOST_POSITIONS = 20_000, 60_000
+"""An order's outlines are widened towards the first number. The second is the most that the records hold for it."""
 _MARGIN_PER_EDGE = 0.05
 """An outline that must lose positions is first widened by this share of an edge's length. Less seldom sheds enough."""
 _STRETCH_DEG, _STRETCH_EDGES = 0.1, 50
@@ -61,11 +61,11 @@ def cut_into_parts(shapes: list[BaseGeometry], tile_mb: float = TILE_MB) -> list
         groups.append((group, tiles := whole_tiles(group)))
         _check_size(count := count + len(tiles), len(groups))
     cuts, positions = [], 0
-    for cut in (cut for group, tiles in groups for cut in _cuts(group, tiles, _MAX_POSITIONS // count)):
+    for cut in (cut for group, tiles in groups for cut in _cuts(group, tiles, _USUAL_POSITIONS // count)):
         cuts.append(cut)
-        if (positions := positions + sum(positions_in(tile.outline) for tile in cut.tiles)) > _MAX_POSITIONS:
+        if (positions := positions + sum(positions_in(tile.outline) for tile in cut.tiles)) > _MOST_POSITIONS:
             raise InputError(
-                f"area: is too intricate; an order's outlines may have {_MAX_POSITIONS:,} positions. "
+                f"area: is too intricate; an order's outlines may have {_MOST_POSITIONS:,} positions. "
                 "Simplify it, or split it into several orders"
             )
     _check_size(sum(len(cut.tiles) for cut in cuts), len(cuts))

@@ -11,3 +11,6 @@
 **Tests.** `test_the_first_file_undoes_no_change_though_its_scenes_or_its_weather_are_new`.
 
 **Cost.** A file that differs from the last start's only in its scenes or its weather file no longer takes a join or a refit back. `overfly fleet change` does that.
+
+Independent testing of the fix (model-run) met that cost: a stop for another weather file, on a copy of the first fleet file, kept a station that the copy left out. The manual said otherwise, and now states the rule.
+The fix stays, since a node that a restore retires by mistake can never come back under its name, while a change that is kept can still be taken back.

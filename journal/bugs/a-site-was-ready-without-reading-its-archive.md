@@ -11,3 +11,7 @@
 **Tests.** `test_a_site_that_starts_before_it_can_read_the_records_reads_its_archive_before_it_is_ready`, `test_a_site_is_not_ready_while_it_cannot_replace_a_corrupt_segment` and `test_a_site_is_not_ready_while_it_lacks_a_segment_that_is_newer_than_its_last_check`.
 
 **Cost.** After a start a site is ready later, by at least 5 ms for each segment of up to 64 jobs. It serves meanwhile.
+
+**A second fix.** Independent testing of the first (model-run) showed two gaps. A segment that was corrupt at every site raised no alarm. When a disk with it came back, the other sites
+were ready for up to two hours with their corrupt copies. Each site now asks again for such segments in every round of its archiver, and before it says that it is ready, and raises `archive_lost`.
+See `test_a_segment_that_is_corrupt_everywhere_raises_one_alarm_and_is_mended_once_a_disk_is_back`.

@@ -237,6 +237,22 @@ def test_a_segment_that_is_corrupt_at_every_site_is_not_waited_for(tmp_path: Pat
     until_ready(stage, site)
 
 
+def test_a_segment_that_is_corrupt_everywhere_raises_one_alarm_and_is_mended_once_a_disk_is_back(
+    tmp_path: Path,
+) -> None:
+    stage, site = with_an_archive(tmp_path)
+    disk = stage.world.machines[stage.leader()].disk
+    name, label = next(disk.labels(SEGMENTS))
+    intact = disk.get(SEGMENTS, name)
+    for each in stage.world.fleet.sites:
+        spoil_segment(stage, each)
+    assert at_desk(stage, site, "history", "a").code == 503
+    stage.run(1800)
+    assert len(stage.all("failure", kind="archive_lost", node=site)) == 1
+    disk.put(SEGMENTS, name, label, intact)
+    assert is_ready(stage, site) and has_intact_segment(stage, site)
+
+
 def test_a_site_is_not_ready_while_it_lacks_a_segment_that_is_newer_than_its_last_check(
     tmp_path: Path,
 ) -> None:

@@ -1,5 +1,6 @@
 """A control site: a station that also holds the job records, answers clients, and may be elected to lead."""
 
+from contextlib import suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -17,7 +18,7 @@ from overfly.ground.products.surplus import Surplus
 from overfly.ground.products.sweep import Sweep
 from overfly.ground.products.uploader import Uploader
 from overfly.ground.products.uploads import Uploads
-from overfly.ground.records.archive import Archive
+from overfly.ground.records.archive import Archive, SegmentLost
 from overfly.ground.records.archiver import Archiver
 from overfly.ground.records.catalogue import Catalogue
 from overfly.ground.records.reaper import Reaper
@@ -169,6 +170,8 @@ class SiteCore(StationCore):
         """Fetch the segments that have been sealed since the scrubber's round, and return whether all are here."""
         try:
             await self.archive.follow(head)
+            with suppress(SegmentLost):
+                await self.archive.mend_lost()
         except Unavailable:
             return False
         return True

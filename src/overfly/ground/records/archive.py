@@ -246,6 +246,19 @@ class Archive:
                 await self._fetch(number)
         return sorted(self._lost)
 
+    async def mend_lost(self) -> None:
+        """Ask again for the corrupt segments that no site had. Raise `SegmentLost` if one is still nowhere."""
+        still_lost: SegmentLost | None = None
+        for number in sorted(self._lost):
+            try:
+                if number <= self.count:
+                    await self.segment(number)
+                    self._lost.discard(number)
+            except SegmentLost as error:
+                still_lost = error
+        if still_lost:
+            raise still_lost
+
     async def _take_next(self) -> None:
         segment = await self._fetch(self.count + 1)
         await next_turn(self._host)

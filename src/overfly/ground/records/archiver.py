@@ -102,7 +102,7 @@ class Archiver:
                 head, policy, deletions = await host.records.get_many([HEAD, EXPIRY, DELETIONS])
                 await self._archive.follow(head_of(head))
                 self._failed_reads = 0
-                self._is_lost, gap_s = False, max(after_s / SCANS, STUCK_WALL_S * host.speed)
+                gap_s = max(after_s / SCANS, STUCK_WALL_S * host.speed)
                 self._reaper.follow(head_of(head), revision_of(deletions))
                 await take_in_products(host, self._archive)
                 if self._membership.sites_with_records()[:1] == [host.name]:
@@ -110,6 +110,8 @@ class Archiver:
                     if host.now() >= self._next_scan_s:
                         await self._move_old_jobs(after_s)
                         self._next_scan_s = host.now() + gap_s
+                await self._archive.mend_lost()
+                self._is_lost = False
             except SegmentLost:
                 if not self._is_lost:
                     self._is_lost = True

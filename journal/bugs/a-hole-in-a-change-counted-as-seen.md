@@ -16,7 +16,10 @@ To mark a loss with the colour of haze in the second period over the same scene 
 
 **Tests.** `tests/imaging/test_withheld.py`. In twelve random series over scenes with specks and gaps, 3,194 pixels denied a felling before the fix and 114 after it. Those that repeated one fell from 10 to 1.
 
-**Cost.** `Sight` and `Shot` have a new optional field, and a job may carry 128 kB of notes. If a note is too long, the product has no data in whole blocks.
+**Cost.** `Sight` and `Shot` have a new optional field, and a job may carry 128 kB of notes.
+
+**A second fix.** A note that was too long had whole blocks, and the product had no data in those. Independent testing of the fix (model-run) showed what that cost: with pale spots on 12% of a forest,
+11% of the product had data, where 88% had before. A product now loses nothing to its note. A block that has a marked pixel is left out of the note, so its holes count as seen, as all did before.
 
 **Still open.** A pixel that lies partly in a scene's gap counts as wholly seen or wholly unseen, so some change there is still missed or repeated, mostly after an edit.
 A loss to the colour of haze has no data for as long as the ground keeps that colour. A gain from it reads as no data, and then as no change. With one earlier scene nothing can tell it from haze that has lifted, and older scenes are not asked. All three are in `tests/known_issues/test_looks.py`.

@@ -104,15 +104,30 @@ def test_a_loss_beside_small_clouds_or_in_small_gaps_is_marked_once_it_shows(
 
 
 @pytest.mark.parametrize(("side", "share"), [(9, 0), (9, 1), (60, 0.5), (700, 0.0005), (700, 0.02)])
-def test_a_product_lacks_just_what_its_notes_have(side: int, share: float) -> None:
-    pixels, picture = np.random.default_rng(0).random((side, side)) < share, np.ones((side, side), np.uint32)
+def test_a_note_has_no_marked_pixel_and_every_hole_that_is_not_near_one(side: int, share: float) -> None:
+    pixels, marked = np.random.default_rng(0).random((side, side)) < share, np.zeros((side, side), np.bool_)
+    marked[:5, :5], pixels[:5, :5] = True, False
     halves = np.s_[0:side, 0 : side // 2 + 2], np.s_[0:side, side // 2 - 1 : side]
     boxes = {Shot("a", 0, number, 0, 0, 0): [half] for number, half in enumerate(halves)}
-    notes = withhold(picture, pixels, boxes)
+    notes, is_far = withhold(pixels, marked, boxes), np.ones((side, side), np.bool_)
+    is_far[:32, :32] = False
     for shot, [half] in boxes.items():
-        assert len(note := notes.get(shot, "")) <= LONGEST_WITHHELD
-        assert (is_withheld(note, *np.ogrid[half]) == (picture[half] == 0)).all()
-    assert not picture[pixels].any() and (picture[~pixels].all() or pixels.sum() > 5000)
+        note = notes.get(shot, "")
+        assert len(note) <= LONGEST_WITHHELD
+        noted = is_withheld(note, *np.ogrid[half])
+        assert not noted[marked[half]].any() and noted[(pixels & is_far)[half]].all()
+        assert (noted == pixels[half]).all() or pixels.sum() > 5000
+
+
+def test_a_note_that_is_too_long_takes_no_data_from_its_product(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    flawed = coloured(patches(1, 4, 0.1), GAP, FELLED)
+    fleet = fleet_with(tmp_path, on_2026_06_01=all_over(FOREST), on_2027_01_03=flawed)
+    [roomy] = periods(fleet, 0)
+    monkeypatch.setattr("overfly.imaging.withheld.LONGEST_WITHHELD", 128)
+    [tight] = periods(fleet, 0)
+    assert marks(roomy).any() and (tight.has_data == roomy.has_data).all()
 
 
 @pytest.mark.parametrize("note", ["x", "1", "0 4 0 9", "-1 4 0 9", "1 4 0 " + "9" * 30])

@@ -220,7 +220,7 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
         look_back(past.drawn())
         otherwise = _compare(before, after, has_haze)
         compared[is_unsure] *= _verdicts(compared[is_unsure]) == _verdicts(otherwise[is_unsure])
-    notes = withhold(compared, is_open, boxes)
+    notes = withhold(is_open, abs(_verdicts(compared)) == 1, boxes) if is_open.any() else {}
     noted = tuple(replace(shot, withheld=note) for shot, note in notes.items())
     return Raster(as_pixels(compared), grid, area, VEGETATION_CHANGE, noted, scale=1 / 128, offset=-1.0)
 

@@ -2,7 +2,8 @@
 
 No rule can find those again, since they depend on the view and on the baseline. So the product says which they are, and
 a later job leaves their baseline where it was. A note has a greatest length. If single pixels do not fit in that, it
-has whole blocks of them, and the product has no data in those blocks.
+has whole blocks of them. An unchanged pixel loses nothing by keeping its baseline, but a marked one would be marked
+again. So a block that has a marked pixel is left out.
 
 A note is numbers with spaces between them: the side of a block, the number of blocks in a row, and then how
 many blocks it lacks and how many it has, in turn. To compress it would make the product's checksum depend on zlib.
@@ -10,12 +11,11 @@ many blocks it lacks and how many it has, in turn. To compress it would make the
 
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
-from itertools import count
 
 import numpy as np
 from numpy.typing import NDArray
 
-from overfly.imaging.raster import Shot, Words
+from overfly.imaging.raster import Shot
 from overfly.imaging.windows import Box
 from overfly.model.job import LONGEST_WITHHELD
 
@@ -24,18 +24,15 @@ _LONGEST_IN_ALL, _SHORTEST = 8 * LONGEST_WITHHELD, 128
 
 
 def withhold(
-    picture: Words, pixels: NDArray[np.bool_], boxes: Mapping[Shot, Sequence[Box]]
+    pixels: NDArray[np.bool_], marked: NDArray[np.bool_], boxes: Mapping[Shot, Sequence[Box]]
 ) -> dict[Shot, str]:
-    """Return each shot's note of the `pixels` in its boxes. Erase from `picture` all that the notes then stand for."""
-    longest = min(max(_LONGEST_IN_ALL // max(len(boxes), 1), _SHORTEST), LONGEST_WITHHELD)
-    for side in (2**power for power in count()):
-        notes = {shot: note for shot, its in boxes.items() if (note := _note(pixels, its, side))}
+    """Return each shot's note of the `pixels` in its boxes. No note stands for a pixel that is `marked`."""
+    longest, side = min(max(_LONGEST_IN_ALL // max(len(boxes), 1), _SHORTEST), LONGEST_WITHHELD), 1
+    while True:
+        notes = {shot: note for shot, its in boxes.items() if (note := _note(pixels, marked, its, side))}
         if all(len(note) <= longest for note in notes.values()):
-            break
-    for shot, note in notes.items():
-        for box in boxes[shot]:
-            picture[box][is_withheld(note, *np.ogrid[box])] = 0
-    return notes
+            return notes
+        side *= 2
 
 
 def is_withheld(note: str, rows: NDArray[np.int64], columns: NDArray[np.int64]) -> NDArray[np.bool_]:
@@ -48,13 +45,19 @@ def is_withheld(note: str, rows: NDArray[np.int64], columns: NDArray[np.int64]) 
     return np.zeros(np.broadcast(rows, columns).shape, np.bool_)
 
 
-def _note(pixels: NDArray[np.bool_], boxes: Sequence[Box], side: int) -> str:
-    """Return the note of the blocks that reach into the boxes and have any of the pixels, or "" if none does."""
-    width, found = -(-pixels.shape[1] // side), [np.empty(0, np.int64)]
-    for box in boxes:
-        down, across = (slice(way.start // side * side, -(-way.stop // side) * side) for way in box)
-        rows, columns = np.nonzero(pixels[down, across])
-        found.append((rows + down.start) // side * width + (columns + across.start) // side)
-    blocks = np.unique(np.concatenate(found))
+def _note(pixels: NDArray[np.bool_], marked: NDArray[np.bool_], boxes: Sequence[Box], side: int) -> str:
+    """Return the note of the blocks that have any of the pixels and none that is marked, or "" if there are none."""
+    width = -(-pixels.shape[1] // side)
+
+    def blocks_with(wanted: NDArray[np.bool_]) -> NDArray[np.int64]:
+        found = [np.empty(0, np.int64)]
+        for box in boxes:
+            down, across = (slice(way.start // side * side, -(-way.stop // side) * side) for way in box)
+            rows, columns = np.nonzero(wanted[down, across])
+            found.append((rows + down.start) // side * width + (columns + across.start) // side)
+        return np.unique(np.concatenate(found))
+
+    if len(blocks := blocks_with(pixels)):
+        blocks = np.setdiff1d(blocks, blocks_with(marked), assume_unique=True)
     runs = np.diff(np.setxor1d(blocks, blocks + 1, assume_unique=True), prepend=0).tolist()
     return " ".join(map(str, [side, width, *runs])) if runs else ""

@@ -11,3 +11,5 @@
 **Tests.** `test_a_fleet_file_may_name_copies_of_the_fleets_files_but_no_others`.
 
 **Cost.** The client reads the scenes once for each change. A site of an earlier release refuses the new field, which is sent only for a fleet with such files. Sidecars are not compared, and nothing is for a request without `checksums`.
+
+**What remains.** A scene's sidecar is not compared, so a change that has only another `.aux.xml` is said to have nothing new. A call to the API without `checksums` compares no files. See `tests/known_issues/test_changed_sidecars.py`.

@@ -23,3 +23,4 @@ To mark a loss with the colour of haze in the second period over the same scene 
 
 **Still open.** A pixel that lies partly in a scene's gap counts as wholly seen or wholly unseen, so some change there is still missed or repeated, mostly after an edit.
 A loss to the colour of haze has no data for as long as the ground keeps that colour. A gain from it reads as no data, and then as no change. With one earlier scene nothing can tell it from haze that has lifted, and older scenes are not asked. All three are in `tests/known_issues/test_looks.py`.
+A look from before 0.3.0 does not say which pixels beside a cloud it saw. The next product has no data where that matters, and the one after it takes those pixels for seen. To note them would leave the hole for ever.

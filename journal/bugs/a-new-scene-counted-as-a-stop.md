@@ -12,5 +12,5 @@
 
 **Cost.** A file that differs from the last start's only in its scenes or its weather file no longer takes a join or a refit back. `overfly fleet change` does that.
 
-Independent testing of the fix (model-run) met that cost: a stop for another weather file, on a copy of the first fleet file, kept a station that the copy left out. The manual said otherwise, and now states the rule.
+Independent testing of the fix (model-run) met that cost: a stop for another weather file, on a copy of the first fleet file, kept a station that the copy left out. That is against the manual, and is open: see `tests/known_issues/test_stop_for_weather.py`.
 The fix stays, since a node that a restore retires by mistake can never come back under its name, while a change that is kept can still be taken back.

@@ -13,6 +13,9 @@ On the satellite, a capture that began on time could always push the next.
 **Fix.** An exposure is a ride only if it has the camera's present length, and leaves time to turn. A capture that has outgrown its slot runs only where it harms no other, and gives way when one is due.
 New orbits, a narrower view and a narrower frame needed nothing, since a ride was already held to its own tile's access window and to the present frame.
 
+**A second fix.** Independent testing of the first (model-run) showed that a narrower frame did need something. If the repair's command came after the slot, the satellite captured a tile
+that lay outside its frame, and that was delivered. It now holds each capture to the frame that it has by then: see `test_a_ride_is_captured_only_within_the_frame_that_the_camera_has_by_then`.
+
 **Still open.** Jobs are repaired one at a time. If the only time that is left for the longer capture overlaps the old exposure, each job bars the other, and neither is repaired.
 They are captured in the old slot unless a new job takes the time after it. Releasing a lost capture while its job waits would mend that, but a later version can make the capture possible again.
 

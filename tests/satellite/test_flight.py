@@ -478,3 +478,16 @@ def test_under_its_first_slew_limit_it_turns_from_the_capture_before(
     b.is_told(command(capture("b", 124.5, north_deg, issued_s=116)))
     b.until(200)
     assert starts_s(b, "captured") == {"a": 100} | ({"b": 124.5} if is_taken else {})
+
+
+@pytest.mark.parametrize(("frame_km", "is_taken"), [(60, True), (30, False)])
+def test_a_ride_is_captured_only_within_the_frame_that_the_camera_has_by_then(
+    frame_km: float, is_taken: bool
+) -> None:
+    fitting = Fitting((B,), hardware_of(AGILE)[B] | {"frame_km": frame_km})
+    (almanac := Almanac()).hear([FleetVersion.of(2, 0, 50, (), nodes=RosterChange(fittings=(fitting,)))])
+    b, ride = type("Refitted", (Bench,), {"true_orbits": almanac})(), capture("b", 100, 0.1)
+    b.is_told(command(capture("a", 100)))
+    b.is_told(command(replace(ride, target=replace(ride.target, shared_aim=BELOW))))
+    b.until(200)
+    assert starts_s(b, "captured") == {"a": 100} | ({"b": 100} if is_taken else {})

@@ -279,6 +279,11 @@ class Camera(Struct, frozen=True):
         return self.slew_deg_per_s, -self.settle_s, self.frame_km
 
     @property
+    def beside_km(self) -> float:
+        """How far from the camera's aim a tile may be centred."""
+        return (self.frame_km - TILE_KM) / 2
+
+    @property
     def longest_turn_s(self) -> float:
         """Captures that lie further apart than this have time for any turn."""
         return self.settle_s + 180 / self.slew_deg_per_s

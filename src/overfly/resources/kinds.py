@@ -13,7 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 from numba import njit
 
-from overfly.model.fleet import TILE_KM, Capabilities, Fleet
+from overfly.model.fleet import Capabilities, Fleet
 from overfly.resources.timelines import FULL
 
 
@@ -65,9 +65,7 @@ class Resources:
         """For each node, how many times as fast as the fleet's figures it runs a step."""
         self.capture_s = np.array([math.ceil(node.camera.capture_s) if node.camera else 0 for node in able])
         """For each node, the whole seconds for which a capture reserves its camera."""
-        self.beside_km = np.array(
-            [(node.camera.frame_km - TILE_KM) / 2 if node.camera else 0.0 for node in able]
-        )
+        self.beside_km = np.array([node.camera.beside_km if node.camera else 0.0 for node in able])
         """For each node, how far a capture's target may lie from its exposure's aim."""
         self.parts_per_mb = FULL / np.array([fleet.plannable_storage_mb(name) for name in fleet.names])
         """For each node, the share of its plannable storage that one MB takes, in parts of `FULL`."""

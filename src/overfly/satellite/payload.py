@@ -25,6 +25,7 @@ from overfly.model.overruns import log_overrun
 from overfly.model.performance import StepMeasurement
 from overfly.model.plan import Output, Target, Task
 from overfly.model.ports import SatelliteHost, StepCall, WorkerHost, start_early
+from overfly.orbits.earth import ground_point
 from overfly.orbits.sky import Sky
 from overfly.satellite.attitude import Attitude
 from overfly.satellite.booked_order import Execution
@@ -43,6 +44,12 @@ _MOST_LOOKS = 8 * _LOOKS_PER_CAPTURE
 _RAISE_RATIO = "raise the `output_ratio` of the plug-ins up to here that return more than it declares"
 _NO_CAMERA = hardware.Camera(max_off_nadir_deg=0, capture_s=math.inf)
 """What a relay has. It is given no capture, and could finish none in time."""
+
+
+def _has_in_frame(camera: hardware.Camera, target: Target) -> bool:
+    """A refit can narrow the frame after a capture has joined another job's exposure."""
+    centre, aim = ground_point(target.lat, target.lon), ground_point(*target.aim)
+    return math.dist(centre.km, aim.km) <= camera.beside_km
 
 
 class Owner(Protocol):
@@ -176,6 +183,8 @@ class Camera:
         """Return whether the target is in view. After a change of orbit it may come a moment late, or not at all."""
         host = self._host
         if task.target is None or start_s + self._hardware(start_s).capture_s > task.target.until_s:
+            return False
+        if host.true_orbits.versions and not _has_in_frame(self._hardware(start_s), task.target):
             return False
         if not host.true_orbits.versions or self._sky.sees(host.name, task.target, start_s):
             return True

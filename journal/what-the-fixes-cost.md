@@ -91,6 +91,16 @@ Its host was not quiet: the last column is how long its processors waited for th
 
 Three runs fell short of the speed, so their latencies do not count by the contract. The new code took 11% more processor time in the median. That time also rose with the waits for the host, so how much of it is the fixes' is not known.
 
+For release 0.3.0, `python -m benchmarks main_job --from-hour 13.5 --hours 1 --lead-in-hours 0.5` played a generated peak in turn on such a machine. Every promise held in all six runs, and no job was late or failed.
+
+| code | p95, min | refused | speed reached | processor time, s | waited for the host, s |
+|---|---|---|---|---|---|
+| `b34e4619` | 87.4, 89.0, 98.3 | 12, 10, 10 | 120, 120, 88 | 1,340, 1,095, 1,977 | 8, 5, 1,103 |
+| `d69e6a0a` | 92.8, 92.6, 90.7 | 12, 9, 9 | 120, 112, 118 | 1,320, 1,489, 1,309 | 1, 186, 65 |
+
+The runs at speeds 88 and 112 do not count by the contract. In the other four, p95 is two to five minutes longer than before, and p50 is the same. Only the first pair had a quiet host, and it shows no more processor time.
+The simulated reference day at `e57f7dc8` had a p95 of 63.9 minutes, with 10 jobs refused and none late or failed, and passed the check.
+
 ## The leader's loop
 
 `python -m benchmarks main_job` plays three busy hours of the reference day on real processes, and asks for speed 120. The simulator gives the same p95

@@ -18,7 +18,7 @@ from overfly.model.job import CAPTURE, JobRecord, Sight
 from overfly.model.job_format import job_to_json, parse_job
 from overfly.orders.areas import TooLargeForOneJob, tiles_of
 from overfly.orders.geojson import parts_of
-from overfly.orders.parts import Cut, cut_into_parts, widened
+from overfly.orders.parts import _MOST_POSITIONS, Cut, cut_into_parts, widened
 from overfly.orders.recipes import TILE_MB, Terms, job_over
 from tests.fleets import SMALL
 
@@ -131,6 +131,7 @@ def test_a_ragged_edge_is_never_widened_into_its_bays() -> None:
 def test_only_more_fields_than_an_order_can_outline_are_refused(monkeypatch: pytest.MonkeyPatch) -> None:
     area = fields(72, 2)
     assert captured(cut_into_parts(list(area.geoms))).covers(area)
+    assert _MOST_POSITIONS == 60_000, "as the manual says; an area beyond it takes too long to cut here"
     monkeypatch.setattr("overfly.orders.parts._MOST_POSITIONS", 20_000)
     with pytest.raises(InputError, match="outlines may have 20,000 positions"):
         cut_into_parts(list(area.geoms))

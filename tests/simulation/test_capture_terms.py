@@ -187,6 +187,20 @@ def test_a_refusal_says_if_the_only_satellite_with_the_view_is_down(tmp_path: Pa
     assert refusal.is_refusal and not refusal.may_pass, refusal
 
 
+def test_a_refusal_may_pass_if_another_job_holds_the_one_overflight_after_a_long_wait(tmp_path: Path) -> None:
+    def submit(key: str, deadline_s: float, lon: float) -> Answer:
+        job = asking(chain(key, size_mb=100, deadline_s=deadline_s), lon=lon, max_off_nadir_deg=6)
+        return stage.ask(stage.leader(), "submit", key, job)
+
+    stage = Stage(tmp_path, chain())
+    stage.until("admitted")
+    first = submit("first", 12 * HOUR_S, -104).record
+    deadline_s = first.expected_s - first.start_s + 1500
+    refusal, hopeless = submit("second", deadline_s, -103.998), submit("third", deadline_s - 4000, -103.998)
+    assert refusal.is_refusal and refusal.may_pass and "fully booked" in refusal.reason, refusal
+    assert hopeless.is_refusal and not hopeless.may_pass, hopeless
+
+
 def test_a_refusal_says_whether_other_jobs_may_be_its_cause(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain())
     stage.until("admitted")

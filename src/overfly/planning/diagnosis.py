@@ -178,6 +178,14 @@ def too_slow(
     return max(delays_s, key=delays_s.__getitem__)
 
 
+def for_booked_overflight(waited_s: float, late_s: float, shortages: Ints) -> Obstacle:
+    """Return why a plan is `late_s` late whose longest delay is the wait for a first overflight.
+
+    If it has `waited_s` more for a later one, and would be in time without that, the first is booked and not missing.
+    """
+    return _scarcest(_FOR_A_CAPTURE, shortages) if waited_s >= late_s else Obstacle.OVERFLIGHTS
+
+
 def _scarcest(kinds: tuple[int, ...], shortages: Ints) -> Obstacle:
     """Return the obstacle for whichever of `kinds` ran short most often. If none did, overflights are too few."""
     kind = max(kinds, key=lambda kind: shortages[kind])

@@ -191,4 +191,7 @@ def _why_late(plan: Plan, tier: Tier, work: Work, times: Times, captures: Collec
     delay = diagnosis.too_slow(
         parts, barred_s, times.inputs_s - request.start_s, tier.shortages, times.queued_s
     )
+    if delay is Obstacle.OVERFLIGHTS:
+        waited_s = parts.capture_s - (times.inputs_s - request.start_s)
+        delay = diagnosis.for_booked_overflight(waited_s, plan.delivery_s - request.due_s, tier.shortages)
     return diagnosis.for_long_steps(delay, _least_s(problem, work), math.inf, request.due_s - request.start_s)

@@ -245,7 +245,8 @@ unless it says otherwise, and starts at the next one. With a limit on cloud it m
 
 | one day | how | latency p50 / p95 / p99, min | refused | failed | late |
 |---|---|---|---|---|---|
-| **5% churn** | 494 nodes on real processes, on a shared host with a load average near 100, speed 97, at `f5af7489` | 39.8 / **70.1** / 97.2 | 14 | 0 | 0 |
+| **5% churn** | 494 nodes on real processes, beside some tests, speed 119, at `d69e6a0a` | 37.8 / **63.9** / 89.9 | 12 | 0 | 0 |
+| 5% churn | real processes, on a shared host with a load average near 100, speed 97, at `f5af7489` | 39.8 / 70.1 / 97.2 | 14 | 0 | 0 |
 | 5% churn | real processes, speed 120, at `d80a7040` | 37.1 / 63.1 / 85.7 | 13 | 0 | 0 |
 | 5% churn | simulated, at `ececc37` | 37.6 / 63.0 / 87.3 | 13 | 0 | 0 |
 | no faults | simulated, as of `5c3985c` | 32.9 / 52.3 / 71.4 | 4 | 0 | 0 |

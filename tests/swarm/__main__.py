@@ -1,6 +1,7 @@
 """python -m tests.swarm run --seeds 10000     many seeds, on every core, or on a Dask cluster with --scheduler
 python -m tests.swarm run --every-family    the same, with each seed from a family that is drawn for it
 python -m tests.swarm replay 17 --out DIR   one seed, keeping its record
+python -m tests.swarm compare OLD [NEW]     whether two commits, or one and the working tree, log the same
 
 `seeds.py` lists the families.
 """
@@ -9,14 +10,19 @@ import math
 import sys
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
+from typing import Annotated
 
 import typer
 
 from overfly.cli.exits import with_exit_codes
+from overfly.model.errors import InputError
 from overfly.studies.child import Failure
 from overfly.studies.pool import Pool, local_cores
+from tests.commits import ROOT, checkout
+from tests.swarm.comparison import compare_seed
 from tests.swarm.families import of_any_family
 from tests.swarm.seeds import Result, play, play_all
 
@@ -70,6 +76,40 @@ def replay(seed: int, out: Path | None = None) -> None:
     _show(result)
     print(f"record: {out / 'record'}")
     raise typer.Exit(bool(result.problems))
+
+
+@app.command()
+@with_exit_codes
+def compare(
+    old: str,
+    new: Annotated[str | None, typer.Argument(help="By default, the working tree.")] = None,
+    seeds: int = 100,
+    first: int = 0,
+    workers: int | None = None,
+    out: Path = Path("out/compare"),
+) -> None:
+    """Play seeds of every family with two commits, and show the first difference in each seed's logs.
+
+    The records of a seed that differs are kept in OUT/SEED.
+    """
+    every, differing = [of_any_family(number) for number in range(first, first + seeds)], []
+    with ThreadPoolExecutor(workers or local_cores()) as threads:
+        trees = list(threads.map(_tree, (old, new)))
+        found = threads.map(lambda seed: compare_seed(seed, *trees, out.absolute() / str(seed)), every)
+        for seed, difference in zip(every, found, strict=True):
+            if difference:
+                differing.append(seed)
+                print(
+                    f"seed {seed}, {difference.place}\n  - {difference.old}\n  + {difference.new}", flush=True
+                )
+    print(f"{len(differing)} of {seeds} seeds differ: {differing}")
+    raise typer.Exit(bool(differing))
+
+
+def _tree(commit: str | None) -> Path:
+    if (tree := ROOT if commit is None else checkout(commit)) is None:
+        raise InputError(f"this repository has no commit `{commit}`; give one that `git log` shows")
+    return tree
 
 
 def _show(result: Result, limit: int | None = None) -> None:

@@ -13,7 +13,10 @@ from overfly.model.errors import OverflyError
 NAMES = (
     "main_job",
     "overload",
-    "change_of_leader",
+    "stage",
+    "slow_machine",
+    "crowd",
+    "distance",
     "paper_day",
     "cloud",
     "alternatives",

@@ -8,7 +8,7 @@ import pytest
 import benchmarks
 from benchmarks.__main__ import main
 
-SHARED = {"__main__", "harness", "fault_verdict", "process_times"}
+SHARED = {"__main__", "harness", "fault_verdict", "process_times", "peak", "local_cluster"}
 
 
 @pytest.mark.parametrize("name", sorted({m.name for m in pkgutil.iter_modules(benchmarks.__path__)} - SHARED))

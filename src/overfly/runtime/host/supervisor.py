@@ -67,7 +67,16 @@ class _Child:
 
 
 class Supervisor:
-    def __init__(self, deployment: Deployment, names: Sequence[str], speed: float, start_s: float) -> None:
+    def __init__(
+        self,
+        deployment: Deployment,
+        names: Sequence[str],
+        speed: float,
+        start_s: float,
+        fork_server: str = "overfly.runtime.host.fork_server",
+    ) -> None:
+        """`fork_server` names the module whose process forks the nodes."""
+        self._fork_server_module = fork_server
         fleet, folders = Almanac(deployment.changes).roster(deployment.fleet), deployment.folders
         for folder in (folders.work, folders.logs, folders.events, folders.meters, folders.contacts):
             folder.mkdir(parents=True, exist_ok=True)
@@ -209,7 +218,7 @@ class Supervisor:
         command = [
             sys.executable,
             "-m",
-            "overfly.runtime.host.fork_server",
+            self._fork_server_module,
             str(theirs.fileno()),
             str(os.getpid()),
         ]

@@ -1,0 +1,31 @@
+"""A short run of the stage, which counts what the sequencer does for each job."""
+
+from pathlib import Path
+
+from benchmarks.peak import calm_peak
+from benchmarks.stage.direction import Direction
+from benchmarks.stage.director import play
+from benchmarks.stage.measures import Measures
+from tests.fleets import SMALL
+
+MOST_FOR_A_JOB = {
+    "from shard Asked": 9,
+    "from shard Transmit": 8,
+    "out Uplink": 10,
+    "records: transactions": 6,
+    "tries at a first plan": 2,
+}
+"""Each counts all kinds of message or write that begin so. Lower one when a change makes a job cheaper."""
+
+
+def test_a_job_costs_the_sequencer_few_messages_and_writes(tmp_path: Path) -> None:
+    peak = calm_peak(SMALL, 3000, 1200, seed=1, max_tiles=2, deadline_s=36_000)
+    play(peak, Direction(speeds=[(0, 40)], until_s=1500), tmp_path)
+    measures = Measures(tmp_path)
+    run = measures.between(0, measures.end_s)
+    jobs = run.events["admitted"]
+    assert jobs >= 30
+    for start, most in MOST_FOR_A_JOB.items():
+        count = sum(count for kind, count in run.counts.items() if kind.startswith(start))
+        assert jobs / 2 < count <= most * jobs, (start, run.counts)
+    assert run.duties_cpu_s["ledger: check and enter"] > 0

@@ -49,7 +49,7 @@ class Site:
         }
         page.route("**/v1/**", self._answer)
 
-    def open(self, fragment: str = "") -> None:
+    def open(self, fragment: str = "jobs") -> None:
         self.page.goto(f"{self.page.url}console/#{fragment}")
         sign_in(self.page, "token")
 

@@ -1,6 +1,6 @@
 # An analyst's habits
 
-The code of this page was [never released](a-change-that-ci-refused.md). It is in commit `e03468f4`.
+This was built in commit `e03468f4`, [left out of 0.3.0](a-change-that-ci-refused.md), and brought back after it.
 
 ## A light client
 

@@ -1,6 +1,6 @@
 # The map
 
-The code of this page was [never released](a-change-that-ci-refused.md). It is in commit `e03468f4`.
+This was built in commit `e03468f4`, [left out of 0.3.0](a-change-that-ci-refused.md), and brought back after it.
 
 An analyst could order an area and search the catalogue, but could see neither. The map had to work without any other server, keep the console's
 security policy, and cost ground control nothing. The alternatives below were weighed, and not built.

@@ -1,6 +1,6 @@
 # A lone analyst and an idle fleet
 
-The code of this page was [never released](a-change-that-ci-refused.md). It is in commit `e03468f4`.
+This was built in commit `e03468f4`, [left out of 0.3.0](a-change-that-ci-refused.md), and brought back after it.
 
 **The problem.** Of a batch of 3,000 jobs on an idle Kestrel, [an analyst got about 790 in](batches.md), and an operator 2,190. The rest were refused for the fair share.
 

@@ -3,7 +3,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 READY := .venv/.ready
-# Some tests start a whole small fleet, so each worker gets two cores.
+# For `quick` and `coverage`. Some tests start a whole small fleet, so each worker gets two cores.
 WORKERS ?= $(shell n=$$(( $$(nproc) / 2 )); echo $$(( n < 1 ? 1 : n > 12 ? 12 : n )))
 
 .PHONY: demo bench test quick lint docs coverage setup lock
@@ -16,7 +16,7 @@ bench: $(READY)
 	$(BIN)/python -m benchmarks main_job $(ARGS)
 
 test: lint
-	$(BIN)/pytest -q -n $(WORKERS) --dist worksteal
+	$(BIN)/python -m tests.pools
 
 # The packages whose tests start no node and play no whole simulation. `make test` has these too.
 QUICK := aio api audit backup cli contacts dtn ground interchange manual model orbits orders planning \

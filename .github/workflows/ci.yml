@@ -20,7 +20,8 @@ jobs:
     container:
       image: debian:bookworm
       options: --init --shm-size 2g
-    timeout-minutes: 60
+    # The tests take about four hours of one core, and a hosted runner has four cores.
+    timeout-minutes: 180
     steps:
       - uses: actions/checkout@v4
       - run: .ci/run

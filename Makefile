@@ -6,7 +6,7 @@ READY := .venv/.ready
 # For `quick` and `coverage`. Some tests start a whole small fleet, so each worker gets two cores.
 WORKERS ?= $(shell n=$$(( $$(nproc) / 2 )); echo $$(( n < 1 ? 1 : n > 12 ? 12 : n )))
 
-.PHONY: demo bench test quick lint docs coverage setup lock
+.PHONY: demo bench test pools quick lint docs coverage setup lock
 
 demo: $(READY)
 	$(BIN)/overfly demo
@@ -15,7 +15,9 @@ demo: $(READY)
 bench: $(READY)
 	$(BIN)/python -m benchmarks main_job $(ARGS)
 
-test: lint
+test: lint pools
+
+pools: $(READY)
 	$(BIN)/python -m tests.pools
 
 # The packages whose tests start no node and play no whole simulation. `make test` has these too.

@@ -110,6 +110,8 @@ def _on_one_core(
     access: Access, name: str, work: Callable[[Analysts], Awaitable[T]], core: int, number: int
 ) -> T:
     async def play() -> T:
+        # uvloop reports each handshake that fails after its try was given up.
+        asyncio.get_running_loop().set_exception_handler(lambda *_: None)
         async with Analysts(access, f"{name}-{number}", own_addresses=True) as analysts:
             return await work(analysts)
 

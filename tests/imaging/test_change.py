@@ -28,7 +28,7 @@ from overfly.model.job_format import job_to_json, output_sizes_mb, parse_job
 from overfly.orders.areas import Tile, tiles_of
 from overfly.orders.recipes import Look, Terms, job_over
 from tests.fleets import EXAMPLES
-from tests.imaging.test_imagery import CLOUD, DAY_S, FELLED, FOREST, gains_among_specks
+from tests.imaging.test_imagery import CLOUD, DAY_S, FELLED, FOREST, gains_among_specks, state
 
 NOON_S = 11 * 3600
 GROUND = 9.9, 0.9, 10.4, 1.3
@@ -45,7 +45,7 @@ def fleet_with(folder: Path, weather: str = "", **scenes: np.ndarray) -> Fleet:
         path, place = folder / "scenes" / f"{name.replace('_', '-')}.tif", PLACE
         with rasterio.open(path, "w", "GTiff", SIDE, SIDE, 4, "EPSG:4326", place, "uint16", 0) as file:
             file.write(planes.round().astype("uint16"))
-            file.descriptions, file.scales = ("red", "green", "blue", "nir"), [1e-4] * 4
+            state(file)
     (folder / "fleet.toml").write_text(text + '\n[overfly]\nimagery = "scenes"\n' * bool(scenes))
     return load_fleet(folder / "fleet.toml")
 

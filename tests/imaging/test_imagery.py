@@ -45,8 +45,13 @@ def stated(count: int = 4, dtype: str = "uint16") -> dict:
     return {"descriptions": [*COLOURS, *[""] * count][:count], "scales": [scale] * count}
 
 
+NO_OFFSET = {"scale_factor": "0.0001", "add_offset": "0"}
+"""The tags with which a file of counts states an offset of 0."""
+
+
 def state(file) -> None:
     file.descriptions, file.scales = stated(file.count, file.dtypes[0]).values()
+    file.update_tags(**NO_OFFSET)
 
 
 def write_scene(path: Path, north, south, dtype="uint16", **metadata) -> Path:
@@ -54,10 +59,10 @@ def write_scene(path: Path, north, south, dtype="uint16", **metadata) -> Path:
     usual = stated(len(north), dtype)
     if ColorInterp.alpha in metadata.get("colorinterp", ()):
         usual["descriptions"][-1] = ""
-    return write_bare_scene(path, north, south, dtype, **usual | metadata)
+    return write_bare_scene(path, north, south, dtype, NO_OFFSET, **usual | metadata)
 
 
-def write_bare_scene(path: Path, north, south, dtype="uint16", **metadata) -> Path:
+def write_bare_scene(path: Path, north, south, dtype="uint16", tags=None, **metadata) -> Path:
     """Write ten kilometres around FARMLAND, with one colour in each half."""
     [x], [y] = transform("EPSG:4326", "EPSG:32631", [FARMLAND[1]], [FARMLAND[0]])
     planes = np.empty((len(north), 100, 100), dtype)
@@ -67,6 +72,7 @@ def write_bare_scene(path: Path, north, south, dtype="uint16", **metadata) -> Pa
     with rasterio.open(path, "w", width=100, height=100, count=len(north), dtype=dtype, **place) as file:
         for name, value in metadata.items():
             setattr(file, name, value)
+        file.update_tags(**tags or {})
         file.write(planes)
     return path
 

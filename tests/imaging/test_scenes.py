@@ -19,6 +19,7 @@ from overfly.model.fleet_file import copy_fleet, load_fleet
 from tests.fleets import EXAMPLES
 from tests.imaging.test_imagery import (
     FOREST,
+    NO_OFFSET,
     NORTH,
     ndvi_change,
     picture,
@@ -39,9 +40,10 @@ SENTINEL = "S2B_MSIL2A_20260601T095029_N0511_R079_T35VLG_20260603T120000.tif"
 def write(
     folder: Path, name: str, values=FELLED, dtype="uint16", tags=None, band_tags=None, **metadata
 ) -> Path:
-    """Write a scene that states its bands and its scale, but for what is given as None."""
+    """Write a scene that states its bands, scale and offset, but for what is given as None, or as a bare scale."""
+    own_tags = {} if band_tags or "scales" in metadata else NO_OFFSET
     metadata = {key: value for key, value in (stated(len(values), dtype) | metadata).items() if value}
-    path = write_bare_scene(folder / "scenes" / name, values, values, dtype, **metadata)
+    path = write_bare_scene(folder / "scenes" / name, values, values, dtype, own_tags, **metadata)
     with rasterio.open(path, "r+") as file:
         file.update_tags(**tags or {})
         for band in file.indexes:
@@ -176,8 +178,8 @@ def test_an_offset_in_a_tag_is_no_loss(tmp_path, stated):
 )
 def test_an_offset_that_sentinel_2_may_have_needs_its_key(tmp_path, name, stated):
     write(tmp_path, "2021-07-01.tif", FOREST)
-    write(tmp_path, name, np.add(FOREST, 1000), **stated)
-    with pytest.raises(InputError, match=r"(?s)provider's offset.*\noffset = .*-0\.1"):
+    write(tmp_path, name, np.add(FOREST, 1000), **{"scales": [1e-4] * 4} | stated)
+    with pytest.raises(InputError, match=r"(?s)does not .* offset.*\noffset = .*-0\.1"):
         started(tmp_path)
     assert ndvi_change(started(tmp_path, "offset = 0", 'files = "*2026*"\noffset = -0.1')) == [0, 0]
 
@@ -185,23 +187,23 @@ def test_an_offset_that_sentinel_2_may_have_needs_its_key(tmp_path, name, stated
 def test_a_scale_does_not_settle_the_offset_of_a_file_with_landsats_name(tmp_path):
     counts = (np.divide(FELLED, 10_000) + 0.2) / 2.75e-5
     write(tmp_path, LANDSAT, counts, tags={"DATE_ACQUIRED": "2026-06-01"}, scales=[2.75e-5] * 4)
-    with pytest.raises(InputError, match=r"(?s)provider's offset.*\noffset = .*-0\.2"):
+    with pytest.raises(InputError, match=r"(?s)does not give the offset.*\noffset = .*-0\.2"):
         started(tmp_path)
     assert shown(tmp_path, "offset = -0.2") == TRUTH
 
 
-def test_esas_counts_without_a_trace_of_their_sensor_are_the_file_of_brighter_ground(tmp_path):
-    """So no reader can give both their true values, and to refuse one is to refuse a file that states everything."""
+def test_an_offset_of_0_in_a_file_of_counts_states_nothing(tmp_path):
+    """ESA's counts with only a scale are, byte for byte, the file of brighter ground with an offset of 0."""
     sand = 2400, 2000, 1700, 3000
-    esas = write(tmp_path, "stack.tif", np.add(FELLED, 1000), offsets=None).read_bytes()
-    whole = write(tmp_path, "stack.tif", sand, offsets=[0.0] * 4)
-    assert esas == whole.read_bytes()
-    assert shown(tmp_path) == [pytest.approx(np.divide(sand, 10_000), abs=0.002)]
+    esas = write(tmp_path, "stack.tif", np.add(FELLED, 1000), scales=[1e-4] * 4).read_bytes()
+    assert esas == write(tmp_path, "stack.tif", sand, scales=[1e-4] * 4, offsets=[0.0] * 4).read_bytes()
+    with pytest.raises(InputError, match="does not give the offset"):
+        started(tmp_path)
+    assert shown(tmp_path, "offset = 0") == [pytest.approx(np.divide(sand, 10_000), abs=0.002)]
 
 
-@pytest.mark.xfail(strict=True, reason="its bytes are those of brighter ground with a stated offset of 0")
 def test_esas_counts_without_a_trace_of_their_sensor_are_read_truly_or_refused(tmp_path):
-    write(tmp_path, "stack.tif", np.add(FELLED, 1000), offsets=None)
+    write(tmp_path, "stack.tif", np.add(FELLED, 1000), scales=[1e-4] * 4)
     with suppress(InputError):
         assert shown(tmp_path) == TRUTH
 
@@ -221,7 +223,7 @@ def test_counts_with_a_scale_and_no_offset_need_one(tmp_path, place):
 
 
 def test_dark_ground_does_not_settle_the_offset_of_sentinel_2(tmp_path):
-    write(tmp_path, SENTINEL, tags={"PROCESSING_BASELINE": "05.11"})
+    write(tmp_path, SENTINEL, tags={"PROCESSING_BASELINE": "05.11"}, scales=[1e-4] * 4)
     with pytest.raises(InputError, match=r"offset = .*-0\.1"):
         started(tmp_path)
     assert shown(tmp_path, "offset = 0") == TRUTH
@@ -293,7 +295,7 @@ def test_a_scene_keeps_its_ground_past_the_edge_of_its_map(tmp_path, edge_m, wes
 
 
 def test_naming_the_bands_of_sentinel_2_does_not_settle_its_offset(tmp_path):
-    write(tmp_path, "own.tif", np.add(FELLED, 1000), descriptions=["B4", "B3", "B2", "B8"])
+    write(tmp_path, "own.tif", np.add(FELLED, 1000), descriptions=["B4", "B3", "B2", "B8"], scales=[1e-4] * 4)
     with pytest.raises(InputError, match=r"offset = .*-0\.1"):
         started(tmp_path, f"bands = {list(COLOURS)}")
 
@@ -358,7 +360,7 @@ def test_false_colours_are_not_taken_for_true_ones(tmp_path):
 def test_a_scene_has_the_date_of_its_overflight(tmp_path, name, tags):
     tags = {"TIFFTAG_DATETIME": "2026:12:20 10:00:00"} | tags
     stated = {"scales": [1e-4] * 4, "descriptions": COLOURS}
-    scene = Scene(write(tmp_path, name, tags=tags, **stated), [SceneKeys(files="LC*", offset=0)])
+    scene = Scene(write(tmp_path, name, tags=tags, **stated), [SceneKeys(offset=0)])
     assert str(scene.date.date()) == "2026-06-01"
 
 

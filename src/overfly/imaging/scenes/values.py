@@ -4,11 +4,9 @@ import math
 import re
 from contextlib import suppress
 from typing import NamedTuple
-from xml.etree import ElementTree
 
 import numpy as np
 import rasterio
-import tifffile
 from numpy.typing import NDArray
 
 from overfly.imaging.raster import FULL_REFLECTANCE
@@ -23,14 +21,6 @@ _SCALE_KEY = (
     f"scale = 0.0001  # reflectance = value * scale + offset; 0.0000275 for Landsat's Level 2\n{_OFFSET_KEY}"
 )
 _PICTURE_KEY = f"scale = {1 / FULL_REFLECTANCE}  # this keeps a picture's colours as they are\noffset = 0"
-_NAME_WITH_OFFSET = re.compile(
-    r"(?i)(?<![a-z0-9])"
-    r"(S2[A-D]|SENTINEL.?2[A-D]?|MSIL[12][AC]|T\d\d[A-Z]{3}_\d{8}T\d{6}"
-    r"|L([CO]0?[89]|[ET]0?[457])(\d{13}\w{5})?|LANDSAT.?[45789])"
-    r"(?![a-z0-9])"
-)
-"""The names of products whose counts have an offset. A name settles no value, and only makes an offset of 0 doubtful:
-GDAL writes that 0 beside any scale, whether or not somebody gave it."""
 _MASK_VALUES = 0, 1, 255, 65_535
 _SAMPLE_SIDE = 128
 _DARKEST, _BRIGHTEST = 0.03, 255 / FULL_REFLECTANCE
@@ -53,7 +43,7 @@ def coding_of(file: rasterio.DatasetReader, header: Header, band: int, keys: Sce
     # Whatever has turned counts into reflectances, or into a picture, may have left the counts' tags behind.
     has_counts = dtype in _COUNTS or keys.scale not in (None, 1)
     scale, offset = _tagged(header, band) if has_counts and dtype != "uint8" else (None, None)
-    # GDAL gives a scale of 1 and an offset of 0 for a file that has none.
+    # GDAL gives a scale of 1 where there is none, and writes an offset of 0 beside any scale. Neither states anything.
     scale = keys.scale or (scale if own_scale == 1 else own_scale)
     offset = (file.offsets[band - 1] or offset) if keys.offset is None else keys.offset
     if has_counts and scale is None:
@@ -61,23 +51,12 @@ def coding_of(file: rasterio.DatasetReader, header: Header, band: int, keys: Sce
             "does not give the scale of its counts", _PICTURE_KEY if dtype == "uint8" else _SCALE_KEY
         )
     # Providers add an offset. Some who pass their scenes on take that off again, and the pixels cannot tell.
-    may_have_offset = has_sensors_bands(header) or (
-        dtype != "uint8" and _NAME_WITH_OFFSET.search(header.stem)
-    )
-    is_before = _is_before_esas_offset(header)
-    if offset is None and may_have_offset and not is_before:
-        raise Unsettled("does not say whether its values still have their provider's offset", _OFFSET_KEY)
-    if offset is None and has_counts and dtype != "uint8" and not (is_before or _has_an_offset(file, band)):
-        raise Unsettled("does not give the offset of its counts", _OFFSET_KEY)
+    if offset is None and not _is_before_esas_offset(header):
+        if has_sensors_bands(header):
+            raise Unsettled("does not say whether its values still have their provider's offset", _OFFSET_KEY)
+        if has_counts and dtype != "uint8":
+            raise Unsettled("does not give the offset of its counts", _OFFSET_KEY)
     return Coding(scale or 1.0, offset or 0.0, scale is not None)
-
-
-def _has_an_offset(file: rasterio.DatasetReader, band: int) -> bool:
-    """Return whether a GeoTIFF has an offset for the band. GDAL gives 0 for one that has none."""
-    with suppress(tifffile.TiffFileError, ElementTree.ParseError), tifffile.TiffFile(file.name) as tiff:
-        items = ElementTree.fromstring(tiff.pages.first.tags.valueof("GDAL_METADATA", ""))
-        return items.find(f"Item[@role='offset'][@sample='{band - 1}']") is not None
-    return False
 
 
 def _tagged(header: Header, band: int) -> tuple[float | None, float | None]:

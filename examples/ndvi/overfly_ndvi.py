@@ -51,7 +51,7 @@ def water(inputs: Sequence[Raster], context: Context) -> Detections:
 
     from overfly.imaging.imagery import affine_of
 
-    scene = mosaic(inputs, context)
+    scene = mosaic(inputs, context)  # A step that yields detections gets every pixel.
     is_water = scene.has_data & (scene.pixels[:, :, 3] < scene.pixels[:, :, 0])
     bodies = sieve(is_water.astype(np.uint8), SMALLEST_PIXELS)
     outlines = shapes(bodies, bodies == 1, transform=affine_of(scene.grid))

@@ -55,6 +55,11 @@ def _at(x, y):
     import shapely
     return {"type": "Feature", "geometry": shapely.Point(x, y), "properties": {"score": np.float32(0.5)}}
 
+def counts_pixels(inputs, context):
+    from overfly.imaging.operations import mosaic
+    seen = [int(mosaic(inputs, it).has_data.sum()) for it in (context, context.with_pixels(5000))]
+    return Detections([_at(4.2, 45) | {"properties": {"seen": seen}}])
+
 def odd_shapes(inputs, context):
     ring = [[4.2, 45], [4.21, 45], [4.2, 45.01], [4.2, 45]]
     shapes = ("MultiPolygon", [[ring], []]), ("LineString", [[4.2, 45, 3], [4.21, 45]])
@@ -126,6 +131,20 @@ def test_what_a_plug_in_has_masked_is_no_data(op: str, yields: Any) -> None:
     imager = Imager(replace(fleet_with(), ops={op: OpCost(40, 1, yields=yields)}), stand_ins=())
     result = decode(imager.compute(op, [step("orthorectify", capture(*FARMLAND))], 3000, product=False))
     assert not (result.values if yields == "layers" else result.pixels).any()
+
+
+@pytest.mark.usefixtures("plug_ins")
+@pytest.mark.parametrize("count", [1, 2])
+def test_a_detector_sees_every_pixel_unless_it_asks_for_less(count: int) -> None:
+    cost = OpCost(40, 0.05, yields="detections")
+    imager = Imager(replace(fleet_with(), ops={"counts_pixels": cost}), stand_ins=())
+    tiles = [step("orthorectify", capture(45 + 0.2 * n, 4.2), size_mb=30_000) for n in range(count)]
+    [found] = decode(imager.compute("counts_pixels", tiles, 1500 * count, product=False)).features
+    given = sum(decode(tile).has_data.sum() for tile in tiles)
+    assert found["properties"]["seen"] == [
+        pytest.approx(given, rel=0.02 * (count - 1)),
+        pytest.approx(5000, rel=0.05),
+    ]
 
 
 @pytest.mark.usefixtures("plug_ins")

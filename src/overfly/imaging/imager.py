@@ -149,7 +149,9 @@ class Imager:
         def run_plug_in(inputs: list[Any], context: Context) -> Result:
             operation = find_operation(call.op)
             try:
-                result: object = operation(inputs, context)
+                result: object = operation(
+                    inputs, replace(context, keeps_resolution=cost.yields == "detections")
+                )
             except SceneUnreadable:  # That is not the plug-in's fault, and may pass.
                 raise
             except Exception as error:

@@ -65,6 +65,17 @@ class Context(Struct, frozen=True):
     makings: tuple[Making, ...] = ()
     """How each input was made, if that is known of all. Only the built-in operations are told."""
     retake: Retake | None = None
+    keeps_resolution: bool = False
+    """Whether `mosaic` keeps the finest pixels of its inputs. It does for a step that yields detections. A step that
+    yields an image has asked for the size of that by its `output_ratio`."""
+
+    def at_full_resolution(self) -> "Context":
+        """Return the context with which `mosaic` keeps the finest pixels of its inputs."""
+        return replace(self, keeps_resolution=True)
+
+    def with_pixels(self, pixels: int) -> "Context":
+        """Return the context with which `mosaic` gives about so many pixels."""
+        return replace(self, pixels=pixels, keeps_resolution=False)
 
     @property
     def size_bytes(self) -> int:
@@ -87,12 +98,26 @@ def mosaic(inputs: Sequence[Raster], context: Context) -> Raster:
 def _joined(inputs: Sequence[Raster], pictures: Iterable[Raster], context: Context) -> Raster:
     """Return the mosaic of `pictures`, one of each input. Only one at a time need be in memory."""
     area = union([raster.area for raster in inputs])
-    grid = context.grid_over(area)
+    grid = _finest_grid(inputs, area, context) if context.keeps_resolution else context.grid_over(area)
     canvas, (measure, scale, offset) = blank(grid), astuple(_shared_measure(inputs))
     is_scaled = measure not in (NEAR_INFRARED, UNLIKE_MEASURES)
     for raster in pictures:
         paint(canvas, grid, _rescaled(raster, scale, offset) if is_scaled else raster)
     return Raster(as_pixels(canvas), grid, area, measure, inputs[-1].shots, scale, offset)
+
+
+def _finest_grid(inputs: Sequence[Raster], area: Bounds, context: Context) -> Grid:
+    """Return a grid over `area` with the pixels of the finest input, unless that would enlarge the rest too much."""
+    if len({raster.grid for raster in inputs}) == 1 and inputs[0].fits_its_area:
+        return inputs[0].grid
+
+    def pixel_ground(raster: Raster) -> float:
+        grid, lat = raster.grid, (raster.area.south + raster.area.north) / 2
+        square_deg = grid.lon_per_column * grid.lat_per_row - grid.lon_per_row * grid.lat_per_column
+        return abs(square_deg) / lon_stretch(lat)
+
+    pixels = round((context.ground or area.ground) / min(map(pixel_ground, inputs)))
+    return grid_over(area, min(pixels, _MOST_ENLARGED * sum(it.words.size for it in inputs)), context.ground)
 
 
 def _shared_measure(inputs: Sequence[Raster]) -> Band:

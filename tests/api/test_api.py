@@ -320,14 +320,14 @@ def test_a_change_that_is_held_up_just_after_it_was_read_counts_as_given_up(
     assert not is_waited_for_after(monkeypatch, "overfly.api.waiting.QUIET_WALL_S")
 
 
-@pytest.mark.xfail(reason="it looks just like a client that waits", raises=AssertionError, strict=True)
-def test_a_change_is_given_up_with_a_plain_client_whose_proxy_keeps_its_connection_open(
+def test_a_plain_client_whose_proxy_keeps_its_connection_open_counts_as_waiting(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
+    """This is a stated limit, since no server can tell it from a client that waits."""
     # A slow machine must not reach either limit by itself.
     for limit in ("CLIENT_LISTENS_WALL_S", "QUIET_WALL_S"):
         monkeypatch.setattr(f"overfly.api.waiting.{limit}", 3600)
-    assert not is_waited_for_after(monkeypatch, "overfly.api.waiting.CLIENT_LISTENS_WALL_S")
+    assert is_waited_for_after(monkeypatch, "overfly.api.waiting.CLIENT_LISTENS_WALL_S")
 
 
 def test_a_change_that_lay_unread_goes_no_further(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -157,20 +157,18 @@ def test_old_disks_deny_no_job_while_every_witness_is_silent(
     assert not old_disks_deny_a_job(tmp_path, monkeypatch, stations)
 
 
-@pytest.mark.xfail(
-    reason="the sites see just what they do after a sound restart", raises=AssertionError, strict=True
-)
 @pytest.mark.parametrize("up_at", [(), ("early", "old disk")], ids=["no plain station", "it was away"])
-def test_old_disks_deny_no_job_of_which_no_witness_was_told(
+def test_sites_that_all_have_old_disks_forget_a_job_of_which_no_witness_was_told(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, up_at: tuple[str, ...]
 ) -> None:
+    """This is a stated limit, since every byte is just as it would be after a sound restart."""
     station = Witness(tmp_path, ["a"])
     answer = calling(lambda streams: station.answer("a", streams, bool))
 
     def stations(start: str) -> Witnesses | None:
         return Witnesses(b"key", ["s"], ["s"], answer) if start in up_at else None
 
-    assert not old_disks_deny_a_job(tmp_path, monkeypatch, stations)
+    assert old_disks_deny_a_job(tmp_path, monkeypatch, stations)
 
 
 @pytest.mark.parametrize("remedy", ["move it aside", "accept the loss"])

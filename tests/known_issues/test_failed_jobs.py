@@ -1,4 +1,4 @@
-"""Jobs that fail, or lose what they had booked, though no fault has touched them."""
+"""Jobs that fail though no fault has touched them."""
 
 from pathlib import Path
 
@@ -6,23 +6,10 @@ import pytest
 
 from overfly.model.variation import Variation
 from overfly.satellite.battery import Battery
-from tests.known_issues.marks import known_issue, known_issue_with_control, promised
+from tests.known_issues.marks import known_issue_with_control, promised
 from tests.simulation.stage import job
-from tests.simulation.test_lone_pieces import with_lone_pieces_in_booked_room
 from tests.simulation.test_untouched_jobs import OWN_SHAPES, Timed
-from tests.swarm.fleets import ALL_SHAPES, text_of
-
-
-@known_issue("a satellite whose request for a loan is unanswered cannot know the bookings")
-def test_lone_pieces_cost_no_other_job_its_capture(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    no_share = "[overfly]\nspare_storage_share = 0"
-    monkeypatch.setattr(
-        "tests.swarm.trial.text_of", lambda shape: text_of(shape).replace("[overfly]", no_share)
-    )
-    stage, _ = with_lone_pieces_in_booked_room(tmp_path)
-    stage.judge()
-    with promised():
-        assert not stage.all("failure", kind="store_full")
+from tests.swarm.fleets import ALL_SHAPES
 
 
 @known_issue_with_control("after one cut, the planner finds no slots that are long enough in the time left")

@@ -52,7 +52,7 @@ def oem(*segments):
 def worst_km(rows, *cuts, from_s=0):
     """Return how far the states are missed, if they are handed in with a new segment at each of these rows."""
     segments = [rows[first : last + 1] for first, last in pairwise((0, *cuts, len(rows)))]
-    fitted, rows = fit_oem(oem(*segments), "file", FLEET, from_s), rows[rows[:, 0] >= from_s]
+    fitted, rows = fit_oem(oem(*segments), "file", FLEET, from_s)[0], rows[rows[:, 0] >= from_s]
     assert min(fitted) == from_s
     km = Propagator(FLEET, [fitted[time_s][0] for time_s in sorted(fitted)]).positions_km(rows[:, 0])
     true_km = earth_fixed(rows[:, None, 1:4], days_since_j2000(FLEET.epoch) + rows[:, 0] / 86_400)
@@ -64,7 +64,7 @@ def worst_km(rows, *cuts, from_s=0):
 def test_a_burn_within_a_segment_is_followed(hour, m_s):
     rows = flown(96 * HOUR_S, burn_s=hour * HOUR_S, m_s=m_s)
     assert worst_km(rows) < 5 and worst_km(rows, from_s=(hour + 1) * HOUR_S) < 5
-    early, late = (list(fit_oem(oem(rows), "file", FLEET, from_s).values()) for from_s in (0, 50 * HOUR_S))
+    early, late = (list(fit_oem(oem(rows), "file", FLEET, from_s)[0].values()) for from_s in (0, 50 * HOUR_S))
     assert len(early) <= 3 and early[: len(late)] == late
 
 

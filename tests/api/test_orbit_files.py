@@ -1,5 +1,6 @@
 """The files in which new orbits come. A bad one is refused whole."""
 
+import json
 import math
 from datetime import timedelta
 from pathlib import Path
@@ -26,7 +27,7 @@ from tests.swarm.fleets import fleet_of, text_of
 
 FLEET, TIMES_S = fleet_of("sparse"), np.arange(0.0, 90_000, 120)
 TIMES = [FLEET.epoch + timedelta(seconds=time_s) for time_s in TIMES_S]
-FRAMES = {"EME2000": ICRS, "TEME": TEME, "ITRF2014": itrs}
+FRAMES = {"EME2000": ICRS, "J2000": ICRS, "TEME": TEME, "ITRF2014": itrs}
 
 
 def states(frame: str, eccentricity: float = 0.001, inclination_deg: float = 97.4) -> np.ndarray:
@@ -64,7 +65,9 @@ def oem(frame: str = "TEME", *orbit: float, as_xml: bool = False) -> str:
 
 
 @pytest.mark.parametrize("orbit", [(0.001, 97.4), (0.0, 53), (0.03, 5)])
-@pytest.mark.parametrize(("frame", "as_xml"), [("EME2000", False), ("TEME", True), ("ITRF2014", False)])
+@pytest.mark.parametrize(
+    ("frame", "as_xml"), [("EME2000", False), ("J2000", True), ("TEME", True), ("ITRF2014", False)]
+)
 def test_elements_follow_an_ephemeris_for_a_day(frame: str, as_xml: bool, orbit: tuple[float, float]) -> None:
     orbits = read_orbits(NewOrbits(oem(frame, *orbit, as_xml=as_xml)), FLEET, 1000).elements
     off_km = Propagator(FLEET, orbits).positions_km(TIMES_S)[:, 0] - states("ITRF2014", *orbit)[:, :3]
@@ -85,7 +88,7 @@ def oem_with_burns(*burns: str) -> str:
 @pytest.mark.parametrize("from_s", [0, 17_900, 18_000, 20_000, 40_000])
 def test_each_segment_of_an_ephemeris_holds_until_the_next(from_s: float) -> None:
     burns_s = 18_000, 20_400, 72_000
-    first, later, _ = read_orbits(NewOrbits(oem_with_burns("05:00", "05:40", "20:00")), FLEET, from_s)
+    first, later, *_ = read_orbits(NewOrbits(oem_with_burns("05:00", "05:40", "20:00")), FLEET, from_s)
     assert [draft.from_s for draft in later] == [burn_s for burn_s in burns_s if burn_s > from_s]
     almanac = Almanac([replace(draft, number=number) for number, draft in enumerate(later, 2)])
     km = Propagator(FLEET, first, almanac).positions_km(TIMES_S)[:, 0]
@@ -127,7 +130,7 @@ def test_a_bad_ephemeris_is_refused(old: str, new: str, saying: str) -> None:
 
 
 def version_of(asked: NewOrbits, fleet: Fleet) -> FleetVersion:
-    orbits, _, nodes = read_orbits(asked, fleet, 0)
+    orbits, _, nodes, _ = read_orbits(asked, fleet, 0)
     return Almanac().next_version(fleet, FleetVersion.of(0, 0, 0, orbits, nodes=nodes), 0)
 
 
@@ -158,8 +161,9 @@ def test_a_fleet_file_may_not_change_everything(
 
 def test_elements_may_leave_satellites_out_but_add_none(fleet: Fleet) -> None:
     assert len(read_orbits(NewOrbits(omm_text(fleet.satellites[:2])), fleet, 0).elements) == 2
-    with pytest.raises(InputError, match="no satellite 10"):
-        version_of(NewOrbits(omm_text(fleet.satellites * 2)), fleet)
+    twice, own = NewOrbits(omm_text(fleet.satellites * 2)), NewOrbits(omm_text(fleet.satellites))
+    assert version_of(twice, fleet) == version_of(own, fleet)
+    assert read_orbits(twice, fleet, 0).foreign == len(fleet.satellites)
 
 
 def test_a_change_may_not_hold_before_it_is_handed_in(fleet: Fleet, tmp_path: Path) -> None:
@@ -168,3 +172,30 @@ def test_a_change_may_not_hold_before_it_is_handed_in(fleet: Fleet, tmp_path: Pa
     path.write_text(path.read_text().replace("20", "5"))
     with pytest.raises(InputError, match="line 1: `from` is 5"):
         read_changes(path, fleet)
+
+
+def test_a_providers_file_may_have_other_satellites_with_any_elements(fleet: Fleet) -> None:
+    own = json.loads(omm_text(fleet.satellites[:2]))
+    other = own[0] | {"NORAD_CAT_ID": "70042"}
+    others = [other, other | {"INCLINATION": 1}, other | {"NORAD_CAT_ID": "A0001", "EPHEMERIS_TYPE": 4}]
+    read = read_orbits(NewOrbits(json.dumps([*others, *own])), fleet, 0)
+    assert read == read_orbits(NewOrbits(json.dumps(own)), fleet, 0)._replace(foreign=2)
+    with pytest.raises(InputError, match="the fleet has no satellite 100001, nor any other"):
+        read_orbits(NewOrbits(json.dumps(others)), fleet, 0)
+
+
+def test_an_ephemeris_may_have_other_objects() -> None:
+    other = oem().replace("s-003", "Sputnik").replace("EARTH", "MARS")
+    read = read_orbits(NewOrbits(f"{other}\n{oem()}"), FLEET, 0)
+    assert read == read_orbits(NewOrbits(oem()), FLEET, 0)._replace(foreign=1)
+
+
+@pytest.mark.parametrize(
+    ("epoch", "microseconds"),
+    [("20:15:07", "012000"), ("20:15:07", 12_000), ("20:15:07.012", 12_000), ("20:15:07.012", None)],
+)
+def test_an_epoch_has_its_microseconds_once(fleet: Fleet, epoch: str, microseconds: object) -> None:
+    [omm] = json.loads(omm_text(fleet.satellites[:1]))
+    text = json.dumps(omm | {"EPOCH": f"2027-01-03 {epoch}", "EPOCH_MICROSECONDS": microseconds})
+    [read] = read_orbits(NewOrbits(text), fleet, 0).elements
+    assert f"{read.epoch:%H:%M:%S.%f}" == "20:15:07.012000"

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fastapi import APIRouter, Request, Response
+from msgspec import json, structs
 from starlette.exceptions import HTTPException
 
 from overfly.aio.bridge import awaited
@@ -15,8 +16,8 @@ from overfly.api.replies import as_http_errors, json_body, respond
 from overfly.api.waiting import waiting_for
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.service.operators import OperatorService
-from overfly.model.almanac import FleetVersion
-from overfly.model.element_file import parse_elements
+from overfly.model.almanac import FleetVersion, OrbitsChanged
+from overfly.model.element_file import parse_own_elements
 from overfly.model.errors import InputError
 from overfly.model.fields import convert
 from overfly.model.file_description import FileDescription
@@ -60,11 +61,17 @@ def orbit_routes(service: OperatorService, contacts: ContactPlan, file: FileDesc
             if from_s > now_s + MOST_AHEAD_S and not asked.version:
                 raise InputError(f"from_s: is over a day away; give mission time, which is now {now_s:.0f} s")
             may_wait = not asked.version and (asked.may_wait or asked.from_s is None)
-            orbits, later, nodes = await asyncio.to_thread(
-                read_orbits, asked, contacts.fleet, max(from_s, now_s), now_s if may_wait else None
+            fleet = contacts.fleet
+            orbits, later, nodes, foreign = await asyncio.to_thread(
+                read_orbits, asked, fleet, max(from_s, now_s), now_s if may_wait else None
             )
             if file is not None:
                 require_same_files(asked.checksums, file.world, "fleet")
+        if foreign:  # A satellite that has just joined must not be taken for one of them.
+            if isinstance(known := await awaited(service.fleet_versions()), Answer):
+                return respond(known)
+            if any(node not in fleet.index for version in known.versions for node in version.joining):
+                return respond(Answer(503, reason="this site has yet to hear of new nodes; ask again"))
         by = holder_of(request).signature
         answer = await awaited(
             service.change_orbits(
@@ -77,11 +84,10 @@ def orbit_routes(service: OperatorService, contacts: ContactPlan, file: FileDesc
                 later=later,
             )
         )
-        return (
-            Response(answer.body, answer.code, media_type="application/json")
-            if answer.body
-            else respond(answer)
-        )
+        if not answer.body:
+            return respond(answer)
+        done = structs.replace(json.decode(answer.body, type=OrbitsChanged), foreign=foreign)
+        return Response(json.encode(done), answer.code, media_type="application/json")
 
     return routes
 
@@ -92,6 +98,8 @@ class Orbits(NamedTuple):
     """For an ephemeris, a draft for each later segment."""
     nodes: RosterChange | None = None
     """For a whole fleet file, all its nodes."""
+    foreign: int = 0
+    """How many of the file's satellites are not in the fleet."""
 
 
 def read_orbits(asked: NewOrbits, fleet: Fleet, from_s: float, since_s: float | None = None) -> Orbits:
@@ -110,10 +118,10 @@ def read_orbits(asked: NewOrbits, fleet: Fleet, from_s: float, since_s: float | 
         raise InputError("body: it has no orbits; give the text of a file as `elements` or as `fleet`")
     if is_oem(asked.elements):
         from_s = from_s if since_s is None else since_s
-        fitted = fit_oem(asked.elements, "elements", fleet, from_s)
+        fitted, others = fit_oem(asked.elements, "elements", fleet, from_s)
         first = tuple(fitted.pop(from_s, ()))
-        return Orbits(
-            first, tuple(FleetVersion.of(0, 0, s, [one]) for s in sorted(fitted) for one in fitted[s])
-        )
-    orbits = parse_elements(asked.elements, Path("elements"), fleet.epoch + timedelta(seconds=from_s))
-    return Orbits(orbits)
+        later = tuple(FleetVersion.of(0, 0, s, [one]) for s in sorted(fitted) for one in fitted[s])
+        return Orbits(first, later, foreign=len(others))
+    own, start = {one.name for one in fleet.satellites}, fleet.epoch + timedelta(seconds=from_s)
+    orbits, others = parse_own_elements(asked.elements, Path("elements"), start, own)
+    return Orbits(orbits, foreign=len(others))

@@ -89,6 +89,8 @@ def _in_words(done: OrbitsChanged, *, is_dry_run: bool) -> str:
         ]
         lines += [f"  {what}: {_some(names)}" for what, names in parts.items() if names]
         lines += [f"  Jobs that lose something by it: {_some(done.jobs)}"]
+    if done.foreign:
+        lines += [f"  Passed over, since they are not in the fleet: {done.foreign}"]
     return "\n".join((*lines, *map(_manoeuvre, done.manoeuvres)))
 
 

@@ -202,6 +202,8 @@ class OrbitsChanged(Extensible, frozen=True):
     leaving: tuple[str, ...] = ()
     refitted: tuple[str, ...] = ()
     """The nodes that have other hardware."""
+    foreign: int = 0
+    """How many satellites of the file are not in the fleet, and were passed over."""
 
 
 class Almanac:

@@ -6,7 +6,7 @@ Elements of another theory or frame are refused. Those of a satellite that has d
 
 import re
 import unicodedata
-from collections.abc import Iterable, Iterator
+from collections.abc import Container, Iterable, Iterator
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -56,10 +56,44 @@ class _Omm(Struct):
     title: str = field(name="OBJECT_NAME", default="")
 
 
+class _Fraction(Struct):
+    """Space-Track's older formats give `EPOCH` in whole seconds, and the rest in a field of its own."""
+
+    microseconds: Annotated[int, Meta(ge=0, le=999_999)] | None = field(
+        name="EPOCH_MICROSECONDS", default=None
+    )
+
+
 def parse_elements(text: str, path: Path, epoch: datetime) -> tuple[Elements, ...]:
     """Return each satellite's elements: of several sets, those nearest to `epoch`. `path` is for error messages."""
-    listed: dict[str, list[Elements]] = {}
+    return _chosen(_entries(text, path), path, epoch)
+
+
+def parse_own_elements(
+    text: str, path: Path, epoch: datetime, own: Container[str]
+) -> tuple[tuple[Elements, ...], set[str]]:
+    """Return the elements of the `own` satellites as `parse_elements` does, and the names of the file's others.
+
+    A provider's file has whatever it tracks, so the others' elements need not be fit for SGP4.
+    """
+    entries, others = [], set[str]()
     for where, raw in _entries(text, path):
+        number = _fields(raw).get("NORAD_CAT_ID") if isinstance(raw, dict) else None
+        if isinstance(number, int) and str(number) not in own:
+            others.add(str(number))
+        else:
+            entries.append((where, raw))
+    if others and not entries:
+        raise InputError(
+            f"{path}: the fleet has no satellite {min(others)}, nor any other in this file; "
+            "give its own catalogue numbers, or hand in a whole fleet file"
+        )
+    return _chosen(entries, path, epoch), others
+
+
+def _chosen(entries: Iterable[_Entry], path: Path, epoch: datetime) -> tuple[Elements, ...]:
+    listed: dict[str, list[Elements]] = {}
+    for where, raw in entries:
         elements = _elements(raw, f"{path}, {where}")
         listed.setdefault(elements.name, []).append(elements)
     if not listed:
@@ -193,7 +227,7 @@ def _from_kvn(text: str) -> Iterator[_Entry]:
 
 def _elements(raw: object, place: str) -> Elements:
     if isinstance(raw, dict):
-        raw = {key.upper(): _value(key.upper(), value) for key, value in raw.items()}
+        raw = _fields(raw)
         for key, allowed in _FOR_SGP4.items():
             if raw.get(key) is not None and str(raw[key]).upper().removesuffix(".0") not in allowed:
                 raise InputError(
@@ -203,8 +237,13 @@ def _elements(raw: object, place: str) -> Elements:
     omm = convert(raw, _Omm, place)
     fields = structs.asdict(omm)
     fields["title"] = "".join(filter(str.isprintable, re.sub(r"\s", " ", omm.title))).strip()[:_TITLE_CHARS]
-    fields.update(name=str(omm.name), epoch=read_epoch(omm.epoch, place))
+    epoch, microseconds = read_epoch(omm.epoch, place), convert(raw, _Fraction, place).microseconds
+    fields.update(name=str(omm.name), epoch=epoch.replace(microsecond=epoch.microsecond or microseconds or 0))
     return Elements(**fields)
+
+
+def _fields(raw: dict[str, object]) -> dict[str, object]:
+    return {key.upper(): _value(key.upper(), value) for key, value in raw.items()}
 
 
 def _value(key: str, value: object) -> object:

@@ -28,8 +28,8 @@ from overfly.orbits.kernel import Floats
 
 _DAY_S = 86_400
 _EARTH_RAD_PER_S = 7.2921159e-5
-_INERTIAL = ("EME2000", "GCRF", "ICRF")
-"""These differ by about a metre in low orbit."""
+_INERTIAL = ("EME2000", "J2000", "MJ2000", "GCRF", "ICRF")
+"""The first three are names of one frame. The others differ from it by about a metre in low orbit."""
 _COLUMNS = ("EPOCH", "X", "Y", "Z", "X_DOT", "Y_DOT", "Z_DOT")
 
 
@@ -43,14 +43,25 @@ def is_oem(text: str) -> bool:
     return "CCSDS_OEM_VERS" in text
 
 
-def fit_oem(text: str, place: str, fleet: Fleet, from_s: float) -> dict[float, list[Elements]]:
-    """Return elements for each segment that holds at `from_s` or later, by the time from which they hold."""
+def fit_oem(
+    text: str, place: str, fleet: Fleet, from_s: float
+) -> tuple[dict[float, list[Elements]], set[str]]:
+    """Return elements for each segment that holds at `from_s` or later, by the time from which they hold.
+
+    Also return the names of the file's objects that are not in the fleet. Their segments are passed over.
+    """
     arcs: dict[str, list[_Arc]] = {}
+    others: set[str] = set()
     for number, segment in enumerate(
         _from_xml(text, place) if text.lstrip()[0] == "<" else _from_kvn(text), 1
     ):
         where = f"{place}, segment {number}"
-        arcs.setdefault(_satellite(segment, fleet, where), []).append(_Arc(segment, fleet, where))
+        if name := _satellite(segment, fleet, where):
+            arcs.setdefault(name, []).append(_Arc(segment, fleet, where))
+        else:
+            others.add(segment.metadata["OBJECT_NAME"])
+    if others and not arcs:
+        raise _misnamed(place, min(others), 0, fleet)
     if not arcs:
         raise InputError(f"{place}: no segment has any states; copy the file again")
     fitted: dict[float, list[Elements]] = {}
@@ -60,7 +71,7 @@ def fit_oem(text: str, place: str, fleet: Fleet, from_s: float) -> dict[float, l
             begins_s = max(from_s, arc.start_s)
             for time_s, elements in arc.fits(name, begins_s, until_s) if begins_s < until_s else ():
                 fitted.setdefault(time_s, []).append(elements)
-    return fitted
+    return fitted, others
 
 
 class _Arc:
@@ -147,15 +158,20 @@ def _from_xml(text: str, place: str) -> Iterator[_Segment]:
         )
 
 
-def _satellite(segment: _Segment, fleet: Fleet, where: str) -> str:
+def _satellite(segment: _Segment, fleet: Fleet, where: str) -> str | None:
+    """Return the satellite that a segment is about, or None if it names an object that is not in the fleet."""
     given = [segment.metadata.get(key) or None for key in ("OBJECT_NAME", "OBJECT_ID")]
     names = [one.name for one in fleet.satellites if one.name in given or one.title in given]
-    if len(names) != 1:
-        raise InputError(
-            f"{where}: `OBJECT_NAME` is {shown(given[0])}, which names {len(names)} satellites of the fleet; "
-            f"give one satellite's name, such as {fleet.names[0]}, or its title"
-        )
-    return names[0]
+    if len(names) > 1 or not (names or given[0]):
+        raise _misnamed(where, given[0], len(names), fleet)
+    return names[0] if names else None
+
+
+def _misnamed(where: str, given: str | None, count: int, fleet: Fleet) -> InputError:
+    return InputError(
+        f"{where}: `OBJECT_NAME` is {shown(given)}, which names {count} satellites of the fleet; "
+        f"give one satellite's name, such as {fleet.names[0]}, or its title"
+    )
 
 
 def _states(segment: _Segment, where: str) -> tuple[list[datetime], Floats]:

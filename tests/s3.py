@@ -15,6 +15,7 @@ import pytest
 from obstore.exceptions import BaseError
 from obstore.store import S3Store
 
+from overfly.ground.products.tenancy import MARK
 from overfly.model.product_store import ProductStoreSettings
 from overfly.runtime.node.object_store import _client
 from tests.cluster.fleets import eventually
@@ -29,7 +30,8 @@ class Server(NamedTuple):
     store: S3Store
 
     def names(self) -> list[str]:
-        return [found["path"] for found in self.store.list().collect()]
+        """Return the names of the products' objects."""
+        return [found["path"] for found in self.store.list().collect() if not found["path"].endswith(MARK)]
 
 
 def write_keys(file: str, secret: str = SECRET) -> None:

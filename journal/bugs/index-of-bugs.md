@@ -30,6 +30,7 @@
 | [a new first token voided a cluster's saved pieces](new-token-voided-saved-pieces.md) | |
 | [no room was kept for a salvage](no-room-for-a-salvage.md) | |
 | [a restored copy deleted the live fleet's products](objects-had-no-owner.md) | |
+| [a copy of a data folder deleted the original's products](a-copy-deleted-the-originals-objects.md) | |
 | [a restore and an accepted loss did not know what the store had](recovery-never-asked-the-store.md) | |
 | [a restore expired new products by an earlier era's horizon](restore-expired-a-later-era.md) | |
 | [a restore forgot orders, and revived what had been cancelled or forbidden](restore-undid-the-desk.md) | |

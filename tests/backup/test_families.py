@@ -13,7 +13,7 @@ from overfly.backup.take import take_backup
 from overfly.ground.records import schema
 from overfly.ground.records.families import is_declared
 from overfly.ground.records.loss import records_after_loss
-from overfly.ground.records.schema import BACKED_UP, EXPIRY, HEAD, OWNERLESS, Head
+from overfly.ground.records.schema import BACKED_UP, EXPIRY, HEAD, STORE_MARK, Head
 from overfly.model import codec, preconditions
 from overfly.model.backup import Snapshot
 from overfly.orders.order import StandingOrder
@@ -53,7 +53,7 @@ def lose(folder: Path, sites: int, records: dict[str, bytes], era: int = 0, back
         HEAD: codec.encode(Head(era=era)),
         BACKED_UP: codec.encode(backed_up_s),
         EXPIRY: b"",
-        OWNERLESS: b"",
+        STORE_MARK: b"",
     }
     for name in small().sites[:sites]:
         SqliteDisk(folder / name).close()
@@ -62,7 +62,7 @@ def lose(folder: Path, sites: int, records: dict[str, bytes], era: int = 0, back
 
 
 def settings_in(records: dict[str, bytes]) -> dict[str, bytes]:
-    return {key: it for key, it in records.items() if key.startswith(("desk/", "fleet/", EXPIRY, OWNERLESS))}
+    return {key: it for key, it in records.items() if key.startswith(("desk/", "fleet/", EXPIRY, STORE_MARK))}
 
 
 def restored(folder: Path, fleet: Path = SMALL) -> dict[str, bytes]:
@@ -115,9 +115,9 @@ def test_disks_that_an_accepted_loss_has_emptied_take_nothing_from_the_backup(tm
 
 
 def test_an_accepted_loss_keeps_no_permission() -> None:
-    old = SAVED | {EXPIRY: b"", OWNERLESS: b"", "tokens": b""}
+    old = SAVED | {EXPIRY: b"", STORE_MARK: b"", "tokens": b""}
     records = records_after_loss(old, small().sites[0], {}, small(), 20, time.time())
-    assert settings_in(records) == DOUBTED | {OWNERLESS: b""} and "tokens" not in records
+    assert settings_in(records) == DOUBTED | {STORE_MARK: b""} and "tokens" not in records
 
 
 def test_every_key_of_the_records_has_its_family() -> None:

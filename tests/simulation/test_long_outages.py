@@ -84,11 +84,9 @@ def test_a_job_whose_product_was_never_made_ends_in_time_though_two_stations_are
     assert stage.record("a").ended
 
 
-@pytest.mark.parametrize("kind", ["reboot", "pause"])
-def test_a_station_that_was_silent_for_too_long_keeps_the_product_of_the_failed_job(
-    tmp_path: Path, kind: Kind
-) -> None:
-    stage = Stage(tmp_path, chain(deadline_s=HOUR_S))
+def failed_by_silence(folder: Path, kind: Kind) -> tuple[Stage, str, bytes]:
+    """Fail job `a` while the only station that has its product is silent. Return that station, and the product."""
+    stage = Stage(folder, chain(deadline_s=HOUR_S))
     stage.until("computed")
     sites, machines = stage.world.fleet.sites, stage.world.machines
     keepers = machines[sites[0]].core.membership.product_sites("a")[:2]
@@ -103,6 +101,14 @@ def test_a_station_that_was_silent_for_too_long_keeps_the_product_of_the_failed_
     stage.strike("dropout", *(name for name in holders if name != last), for_s=120)
     stage.keeps_every_promise()
     assert stage.record("a").status == "failed"
+    return stage, last, product
+
+
+@pytest.mark.parametrize("kind", ["reboot", "pause"])
+def test_a_station_that_was_silent_for_too_long_keeps_the_product_of_the_failed_job(
+    tmp_path: Path, kind: Kind
+) -> None:
+    stage, last, product = failed_by_silence(tmp_path, kind)
     assert reclaimed(stage, last, tmp_path) == product
 
 

@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from overfly.ground.products.tenancy import LOOK_WALL_S, SETTLE_WALL_S
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.ports import PRODUCTS
@@ -24,9 +25,11 @@ def staged(folder: Path, *keys: str) -> Stage:
 
 
 def until_moved(stage: Stage) -> bytes:
+    """Play until the product is in the store alone, and the fleet is old enough to delete from there."""
     until_archived(stage)
     stage.run(300)
     assert holders(stage) == []
+    stage.run((SETTLE_WALL_S + LOOK_WALL_S) * stage.world.timeline.speed)
     return stage.ask(stage.leader(), "product", "a").body
 
 
@@ -57,23 +60,21 @@ def test_a_deletion_spares_another_fleets_product_of_the_same_key_and_bytes(tmp_
     assert answers(one) == {product} and len(one.world.bucket.objects) == 1
 
 
-@pytest.mark.parametrize("has_stored_it", [True, False])
-def test_an_object_without_an_owner_is_read_by_any_fleet_and_deleted_only_by_its_own(
-    tmp_path: Path, has_stored_it: bool
+def test_an_object_without_an_owner_is_copied_into_the_fleets_folder_and_never_deleted(
+    tmp_path: Path,
 ) -> None:
     product = until_moved(stage := staged(tmp_path))
     bucket, site = stage.world.bucket, stage.world.fleet.sites[-1]
-    bucket.objects = {name.partition("/")[2]: data for name, data in bucket.objects.items()}
-    if has_stored_it:
-        stage.world.machines[site].disk.put("uploaded products", "a", bytes(8), b"")
-        stage.world.machines[site].disk.sync()
+    owned, ownerless = bucket.objects, {name.partition("/")[2]: data for name, data in bucket.objects.items()}
+    bucket.objects = dict(ownerless)
     for fault in ("reboot", "dropout"):
         stage.strike(fault, site, for_s=100)
         stage.run(A_SWEEP_S)
     assert answers(stage) == {product} and stage.all("failure", kind="product_lost") == []
+    assert bucket.objects == owned | ownerless
     remove(stage, "deleted")
     stage.run(600)
-    assert len(bucket.objects) == (not has_stored_it)
+    assert bucket.objects == ownerless
 
 
 @pytest.mark.parametrize("harm", ["lost", "replaced", "rotten"])
@@ -148,7 +149,7 @@ def test_an_object_that_cannot_be_put_or_deleted_is_reported_and_holds_up_no_oth
         bucket.is_down = False
         stage.run(600)
         assert holders(stage, "a") and not holders(stage, "b") and core(stage).uploader.trouble
-    stage.run(600)
+    stage.run((SETTLE_WALL_S + LOOK_WALL_S) * stage.world.timeline.speed)
     with pytest.MonkeyPatch.context() as patch:
         refuse(patch, "delete", stuck)
         for key in "ab":
@@ -189,9 +190,6 @@ def test_a_product_in_the_store_is_found_again_after_an_accepted_loss(
     assert answers(stage) == {product}
 
 
-@pytest.mark.xfail(
-    strict=True, reason="nothing shows that two fleets have stored one object without an owner"
-)
 def test_an_object_without_an_owner_that_two_fleets_have_stored_outlasts_ones_deletion(
     tmp_path: Path,
 ) -> None:

@@ -14,7 +14,7 @@ from overfly.model.expiry import ExpiryChange, Horizon
 from overfly.model.future import Future, spawn
 from overfly.model.listing import Query
 from overfly.model.messages import SKEW_S
-from overfly.model.ports import SEGMENTS
+from overfly.model.ports import SEGMENTS, UNCLAIMED
 from overfly.model.principal import FIRST_OPERATOR, Principal
 from overfly.model.trail import TrailQuery
 from overfly.simulation.disk import MemoryDisk
@@ -22,6 +22,7 @@ from tests.simulation.stage import STEP_S, Stage, chain
 from tests.simulation.test_accepted_loss import lose_the_records
 from tests.simulation.test_archive import ADA, at_desk, until_archived
 from tests.simulation.test_clocks import Skewed
+from tests.simulation.test_long_outages import HOUR_S, failed_by_silence, reclaimed
 from tests.swarm import trial as trials
 
 HOUR = 1 / 24
@@ -283,3 +284,25 @@ def test_the_changes_never_call_a_deleted_product_expired(tmp_path: Path, wait_s
         batch = at_desk(stage, stage.leader(), "changes", batch.cursor if batch else 0)
         told += [change.job.removed for change in batch.changes]
     assert told == [None, "deleted"]
+
+
+@pytest.mark.parametrize("how", ["deleted", "expired"])
+def test_what_a_station_keeps_of_a_failed_job_is_removed_though_it_was_away_then(
+    tmp_path: Path, how: str
+) -> None:
+    stage, last, product = failed_by_silence(tmp_path, "reboot")
+    keep(stage, 30)
+    stage.run(HOUR_S)
+    assert reclaimed(stage, last, tmp_path) == product
+    stage.strike("reboot", last, for_s=HOUR_S)
+    if how == "deleted":
+        remove(stage, how)
+    else:
+        keep(stage, HOUR / 60)
+    stage.run(4 * HOUR_S)
+    assert not any(list(machine.disk.labels(UNCLAIMED)) for machine in stage.world.machines.values())
+    listed = at_desk(stage, stage.leader(), "list_jobs", Query()).jobs
+    assert [job.status for job in listed] == ["failed"] and stage.ask(
+        stage.leader(), "product", "a"
+    ).code == 409
+    assert not stage.all("failure", kind="internal_error")

@@ -16,6 +16,7 @@ from unittest.mock import patch
 
 from overfly.ground.products.objects import name_of
 from overfly.ground.products.parts import parts_of, products_in
+from overfly.ground.products.tenancy import LOOK_WALL_S, SETTLE_WALL_S
 from overfly.ground.records.schema import EXPIRY, HEAD, TOMBSTONE, head_of, policy_of
 from overfly.ground.site import SiteCore
 from overfly.model.expiry import ExpiryChange, Horizon
@@ -171,7 +172,10 @@ class RemovalWatch:
         kept = (
             it.delivery for it in self._trial.records() if self.removed_s.get(it.key, math.inf) >= long_ago_s
         )
-        if is_settled and len(self._world.bucket.objects) > sum(it.part_count for it in kept if it):
+        # A site deletes nothing from the store until a copy of its fleet would have shown itself.
+        held_s = long_ago_s - (SETTLE_WALL_S + LOOK_WALL_S) * self._world.timeline.speed
+        may_delete = max([0, *(fault.at + (fault.for_s or 0) for fault in self._trial.faults)]) < held_s
+        if may_delete and len(self._world.bucket.objects) > sum(it.part_count for it in kept if it):
             yield "removal: the object store still has a removed product"
         for site in self._world.fleet.sites:
             machine = self._world.machines[site]

@@ -106,7 +106,10 @@ def product_routes(service: JobService) -> APIRouter:
 
     @routes.delete("/product")
     async def delete_product(request: Request, key: str) -> Response:
-        """Delete a product of your own for good. It then answers 410, and its job keeps its record and its key."""
+        """Delete a product of your own for good. It then answers 410, and its job keeps its record and its key.
+
+        For a failed job, this deletes what the stations have kept of its product.
+        """
         who = holder_of(request)
         return respond(await awaited(service.delete_product(key_in(key), who, waiting_for(request))))
 

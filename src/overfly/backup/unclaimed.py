@@ -90,7 +90,7 @@ def reclaim_product(
     fitting = [m for m in fitting if sha256 in (None, m.sha256)]
     others = [m for m in makers if m not in fitting[-1:]]
     if fitting and any(_shows_removed(folder, JobId(job, fitting[-1].era)) for folder in folders):
-        raise Gone(f"The product of {job} was delivered, and has since been deleted or has expired.")
+        raise Gone(f"The product of {job} has been deleted or has expired.")
     attempts: dict[tuple[int, int], list[PieceCopy]] = defaultdict(list)
     for copy in (copy for copy in copies if copy.maker in fitting[-1:]):
         attempts[copy.piece.output.attempt, copy.piece.count].append(copy)
@@ -118,7 +118,7 @@ def _shows_removed(folder: Path, job: JobId) -> bool:
         if entry := entries.get(TOMBSTONE + job.key) or entries.get(JOB + job.key):
             records.append(decode_record(entry.value))
     own = [record for record in records if record and record.job_id == job]
-    return any(horizon.shown(record).removed for record in own for horizon in horizons)
+    return any(horizon.has_removed(record) for record in own for horizon in horizons)
 
 
 def copies_in(folder: Path) -> Iterator[PieceCopy]:

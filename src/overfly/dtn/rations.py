@@ -106,11 +106,18 @@ class Rations:
         self.add(charge, -1)
 
     def put_by(self, charge: Charge | None) -> None:
-        """Go on charging for the disk that a piece takes, which leaves the store but is kept for good."""
+        """Go on charging for the disk that a piece takes, which leaves the store but is kept."""
         if charge is not None:
-            self._put_by_bytes += charge.disk_bytes
-            self._disk_bytes[ANY_JOB] += charge.disk_bytes
-            self._host.disk.put(_PUT_BY, _PUT_BY, codec.encode(self._put_by_bytes), b"")
+            self._charge_put_by(charge.disk_bytes)
+
+    def refund(self, size_bytes: int) -> None:
+        """Stop charging for a piece of this size that was put by, and is now deleted."""
+        self._charge_put_by(-min(size_bytes, self._put_by_bytes))
+
+    def _charge_put_by(self, disk_bytes: int) -> None:
+        self._put_by_bytes += disk_bytes
+        self._disk_bytes[ANY_JOB] += disk_bytes
+        self._host.disk.put(_PUT_BY, _PUT_BY, codec.encode(self._put_by_bytes), b"")
 
     def _lacks(self, disk_bytes: int, memory_bytes: int) -> str | None:
         """Return what there is too little of for an account of this size, if anything."""

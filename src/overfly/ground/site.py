@@ -16,6 +16,8 @@ from overfly.ground.products.object_sweep import ObjectSweep
 from overfly.ground.products.scrubber import Scrubber
 from overfly.ground.products.surplus import Surplus
 from overfly.ground.products.sweep import Sweep
+from overfly.ground.products.tenancy import Tenancy
+from overfly.ground.products.unclaimed import removed_among
 from overfly.ground.products.uploader import Uploader
 from overfly.ground.products.uploads import Uploads
 from overfly.ground.records.archive import Archive, SegmentLost
@@ -59,7 +61,7 @@ class SiteCore(StationCore):
         if host.objects is not None:
             uploads = Uploads(host, host.objects, self._reaper.is_removed, self.products.note_loss)
             self.products.uploads = uploads
-            self.uploader = Uploader(host, self.products, uploads, self.registry)
+            self.uploader = Uploader(host, self.products, uploads, Tenancy(host, host.objects), self.registry)
         self.expiry = ExpiryService(self._removals)
         self.service = JobService(
             host,
@@ -204,6 +206,8 @@ class SiteCore(StationCore):
             self._serve_segment(message)
         elif isinstance(message, msg.ReplicateSegments):
             spawn(self._replicate_segments(message))
+        elif isinstance(message, msg.AskRemoved):
+            spawn(self._tell_removed(message))
         else:
             self._to_leader(message)
 
@@ -272,6 +276,13 @@ class SiteCore(StationCore):
             if record is None or record.delivery != delivery:
                 return self.calls.reply(request, Answer(404))
         await super()._replicate(request)
+
+    async def _tell_removed(self, request: msg.AskRemoved) -> None:
+        look_up = partial(removed_among, request.jobs, self.host.records, self.registry)
+        has_room = self._lookups.has_room(request.caller)
+        self.calls.reply(
+            request, await self._lookups.counted(request.caller, look_up) if has_room else UNSURE
+        )
 
     def _serve_segment(self, request: msg.FetchSegment) -> None:
         try:

@@ -21,6 +21,7 @@ from overfly.ground.network.stations import sites_for_pieces
 from overfly.ground.products.parts import output_of
 from overfly.ground.products.store import ProductStore
 from overfly.ground.products.transfer import PUSH_AGAIN_BYTES, PieceTransfer
+from overfly.ground.products.unclaimed import Unclaimed
 from overfly.ground.station_passes import StationPasses
 from overfly.ground.turns import InTurns
 from overfly.model import codec
@@ -96,6 +97,7 @@ class StationCore(Agent):
     def start(self) -> None:
         super().start()
         self._passes.load()
+        spawn(Unclaimed(self.host, self.calls, self.store.rations).work())
         self._tick()
 
     def _sure_s(self) -> float:

@@ -37,6 +37,10 @@ class Horizon(Extensible, frozen=True):
     def covers_job(self, record: JobRecord) -> bool:
         return record.ended_s is not None and record.ended_s < self.jobs_s
 
+    def has_removed(self, record: JobRecord) -> bool:
+        """Return whether nothing may be kept of a job's product, even if it was never delivered."""
+        return record.removed is not None or self.covers_product(record)
+
     def shown(self, record: JobRecord) -> JobRecord:
         """Return a stored record as clients are to see it, which says so if its product has expired."""
         has_expired = record.delivery and not record.removed and self.covers_product(record)

@@ -331,6 +331,10 @@ class ObjectStore(Protocol):
     def owner(self) -> str:
         """The folder in the store that is this fleet's own."""
 
+    @property
+    def place(self) -> str:
+        """A name for where this site's own data lies. A copy of that data has another."""
+
     def put(self, name: str, data: bytes) -> Future[None]: ...
 
     def get(self, name: str) -> Future[bytes | None]:

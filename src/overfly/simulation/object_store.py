@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import TypeVar
 
+from overfly.ground.products.tenancy import MARK
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.ports import Clock
@@ -17,6 +18,8 @@ T = TypeVar("T")
 @dataclass
 class Bucket:
     objects: dict[str, bytes] = field(default_factory=dict)
+    """The parts of products."""
+    marks: dict[str, bytes] = field(default_factory=dict)
     is_down: bool = False
 
 
@@ -28,23 +31,26 @@ class SimulatedObjectStore:
     _bucket: Bucket
     url: str
     owner: str
+    place: str
 
     def put(self, name: str, data: bytes) -> Future[None]:
-        return self._call(lambda objects: objects.update({name: data}))
+        return self._call(name, lambda objects: objects.update({name: data}))
 
     def get(self, name: str) -> Future[bytes | None]:
-        return self._call(lambda objects: objects.get(name))
+        return self._call(name, lambda objects: objects.get(name))
 
     def tag(self, name: str) -> Future[str | None]:
-        return self._call(lambda objects: hashlib.md5(objects[name]).hexdigest() if name in objects else None)
+        return self._call(
+            name, lambda objects: hashlib.md5(objects[name]).hexdigest() if name in objects else None
+        )
 
     def delete(self, name: str) -> Future[None]:
         def delete(objects: dict[str, bytes]) -> None:
             objects.pop(name, None)
 
-        return self._call(delete)
+        return self._call(name, delete)
 
-    def _call(self, act: Callable[[dict[str, bytes]], T]) -> Future[T]:
+    def _call(self, name: str, act: Callable[[dict[str, bytes]], T]) -> Future[T]:
         result, clock = Future[T](), self._clock
 
         def cross(then: Callable[[], None]) -> None:
@@ -55,5 +61,12 @@ class SimulatedObjectStore:
 
             clock.at(clock.now() + POLL_WALL_S * clock.speed, arrive)
 
-        cross(lambda: cross(partial(result.resolve, act(self._bucket.objects))))
+        def carry_out() -> None:
+            cross(
+                partial(
+                    result.resolve, act(self._bucket.marks if name.endswith(MARK) else self._bucket.objects)
+                )
+            )
+
+        cross(carry_out)
         return result

@@ -62,6 +62,8 @@ class World:
         self.nodes: Sequence[str] = fleet.names
         """The nodes that this process runs. The stations must all be in one process."""
         self.bucket, self.store_owner = Bucket(), "simulated"
+        self.places: dict[str, str] = {}
+        """Where a site's data lies, if it has been moved."""
         self.machines: dict[str, Machine] = {}
         self._gauges = {satellite.name: MemoryGauge() for satellite in fleet.satellites}
         self.plan_ms: list[float] = []
@@ -189,7 +191,9 @@ class World:
                 self.new_shard,
             )
             if (store := self.fleet.settings.product_store) is not None:
-                machine.objects = SimulatedObjectStore(machine, self.bucket, store.url, self.store_owner)
+                machine.objects = SimulatedObjectStore(
+                    machine, self.bucket, store.url, self.store_owner, self.places.get(name, name)
+                )
             machine.core = site_core(machine, fleet, contacts)
         elif self.fleet.is_station(name):
             machine.core = station_core(machine, fleet, contacts)

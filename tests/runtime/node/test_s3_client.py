@@ -1,6 +1,7 @@
 """Where the client of the object store sends its calls, and what it makes of the answers."""
 
 import asyncio
+import shutil
 from pathlib import Path
 
 import pytest
@@ -8,8 +9,9 @@ import pytest
 from overfly.aio.bridge import awaited
 from overfly.model.errors import Unavailable
 from overfly.runtime.node import object_store
-from overfly.runtime.node.object_store import S3ObjectStore
+from overfly.runtime.node.object_store import S3ObjectStore, place_of
 from tests.plain_s3 import PlainServer, plain_server
+from tests.s3 import write_keys
 
 
 def call(server: PlainServer, method: str, *given: object) -> object:
@@ -45,6 +47,33 @@ def test_a_404_that_is_not_about_the_object_is_no_answer(tmp_path: Path, method:
         server.not_found = body
         with pytest.raises(Unavailable):
             call(server, method, "a")
+
+
+@pytest.mark.parametrize(
+    ("body", "told"),
+    [
+        ("<Error><Code>NoSuchBucket</Code><Message>{secret}</Message></Error>", "NoSuchBucket"),
+        ("<Error><Code>XMinioS3Fault</Code></Error>", "XMinioS3Fault"),
+        ("<Error><Code>{secret}</Code></Error>", "HTTP 404"),
+        ("no page for {secret}", "HTTP 404"),
+    ],
+)
+def test_an_error_tells_its_code_and_no_key(tmp_path: Path, body: str, told: str) -> None:
+    with plain_server(tmp_path) as server:
+        write_keys(server.settings.keys_file, "HushHush")
+        server.not_found = body.format(secret="HushHush").encode()
+        with pytest.raises(Unavailable, match=told) as failure:
+            call(server, "get", "a")
+        assert "Hush" not in str(failure.value)
+
+
+def test_a_copy_of_a_folder_has_another_place_even_under_the_same_name(tmp_path: Path) -> None:
+    (data := tmp_path / "data").mkdir()
+    place = place_of(data)
+    (data / "file").touch()
+    assert place_of(data) == place
+    shutil.copytree(aside := data.rename(tmp_path / "aside"), data)
+    assert len({place, place_of(data), place_of(aside)}) == 3
 
 
 def test_a_read_from_a_silent_server_has_its_own_timeout(

@@ -28,6 +28,7 @@ _FROM_ANY_STATION = (
     msg.Offer,
     msg.ReplicateProduct,
     msg.AskBudgets,
+    msg.AskRemoved,
     msg.AskTurn,
     msg.TurnAnswer,
     msg.LinePiece,
@@ -101,6 +102,9 @@ def _check_content(fleet: Fleet, sender: str, message: msg.Message, now_s: float
         case msg.ReplicateProduct():
             require(is_name(message.key), "a job has no valid name")
             vetting.check_delivery(message.delivery)
+        case msg.AskRemoved():
+            require(len(message.jobs) <= msg.MAX_ASKED, "it asks about too many jobs")
+            require(all(is_name(job.key) for job in message.jobs), "a job has no valid name")
         case msg.AskTurn():
             _check_turn(message, now_s)
         case msg.TurnAnswer():

@@ -399,6 +399,16 @@ class AskBudgets(Request, frozen=True):
     """Asks the leader how many bytes each job under way may have at a station. They come in the reply's `body`."""
 
 
+MAX_ASKED = 200
+
+
+class AskRemoved(Request, frozen=True):
+    """Asks a site which of these jobs' products have been deleted or have expired. Those come in the reply's `body`."""
+
+    jobs: tuple[JobId, ...]
+    """No more than `MAX_ASKED`."""
+
+
 class FetchSegment(Request, frozen=True):
     """Asks for a segment of the archive, which comes in the reply's `body` if the site has it."""
 
@@ -553,6 +563,7 @@ Message = (
     | ProductLost
     | AskRuns
     | AskBudgets
+    | AskRemoved
     | FetchSegment
     | ReplicateSegments
     | GiveUpArchive

@@ -2,7 +2,8 @@
 
 Each part is one object, in a folder that is named after its *owner*: one fleet, from its founding or its restore on.
 Only the owner writes and deletes there, so fleets that share a prefix, and a fleet's restored copies, harm nothing of
-each other's. The rest of an object's name follows from the job's record.
+each other's. A plain copy of a fleet has the same folder, which `tenancy.py` guards against.
+The rest of an object's name follows from the job's record.
 
 The store is believed in nothing. A product is there only if its objects match the checksum in the job's record.
 """
@@ -15,7 +16,10 @@ from overfly.model.job import Delivery
 from overfly.model.ports import ObjectStore
 
 NO_OWNER = ""
-"""Stands for the objects that were stored before they had owners. They lie directly under the prefix."""
+"""Stands for the objects that were stored before they had owners. They lie directly under the prefix.
+
+Several fleets may have stored the same one, so each copies it into its own folder, and none deletes it.
+"""
 
 
 def owner_of(fleet_id: str, restored_s: float | None) -> str:

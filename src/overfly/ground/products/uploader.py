@@ -1,4 +1,4 @@
-"""A site's standing duties to the object store: it uploads, deletes, and finds out whether the store answers.
+"""A site's standing duties to the object store: it uploads, deletes, and keeps the fleet's mark there.
 
 Each duty goes through all its chores in every round, so neither a duty nor a chore that keeps failing holds up another.
 A duty is in *trouble* from the first chore that fails until it has had a round in which none did.
@@ -10,17 +10,15 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import islice
 
-from overfly.ground.products.objects import NO_OWNER
 from overfly.ground.products.store import ProductStore
+from overfly.ground.products.tenancy import LOOK_WALL_S, Tenancy
 from overfly.ground.products.uploads import Uploads
 from overfly.ground.records.registry import Registry
-from overfly.ground.records.schema import OWNERLESS
-from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.future import spawn
 from overfly.model.job import JobRecord
 from overfly.model.ports import PRODUCTS, SiteHost, next_turn, sleep
-from overfly.model.timeouts import PATIENCE_WALL_S, SAMPLE_WALL_S, SILENT_WALL_S
+from overfly.model.timeouts import SAMPLE_WALL_S, SILENT_WALL_S
 
 _AT_ONCE = 4
 
@@ -33,9 +31,10 @@ class Uploader:
     _host: SiteHost
     _products: ProductStore
     _uploads: Uploads
+    _tenancy: Tenancy
     _registry: Registry
     _troubles: dict[Callable[[], _Chores], str] = field(default_factory=dict)
-    _probe_s: float = -math.inf
+    _look_s: float = -math.inf
 
     @property
     def trouble(self) -> str | None:
@@ -43,8 +42,7 @@ class Uploader:
         return next(iter(self._troubles.values()), None)
 
     def start(self) -> None:
-        spawn(self._claim_ownerless())
-        for duty in (self._moves, self._deletions, self._questions):
+        for duty in (self._moves, self._deletions, self._looks, self._questions):
             spawn(self._keep_doing(duty))
 
     async def _keep_doing(self, duty: Callable[[], _Chores]) -> None:
@@ -84,18 +82,21 @@ class Uploader:
     async def _deletions(self) -> _Chores:
         """Every site deletes every removed product. That repeats a cheap call, and spares them an agreement."""
         after, uploads = "", self._uploads
-        while due := dict(islice(uploads.due_deletions(after), _AT_ONCE)):
-            is_heir = uploads.has_stored_without_owner or await self._host.records.get(OWNERLESS)
-            owners = [uploads.store.owner, NO_OWNER] if is_heir else [uploads.store.owner]
-            yield [uploads.delete(row, deletion, owners) for row, deletion in due.items()]
+        if self._tenancy.may_delete and next(uploads.due_deletions(after), None):
+            yield [self._tenancy.look()]
+        while self._tenancy.may_delete and (due := dict(islice(uploads.due_deletions(after), _AT_ONCE))):
+            yield [uploads.delete(row, deletion) for row, deletion in due.items()]
             after = max(due)
 
+    async def _looks(self) -> _Chores:
+        """Reading the mark also shows an outage of the store while there is nothing else to do."""
+        host = self._host
+        if self._looks in self._troubles or host.now() >= self._look_s:
+            self._look_s = host.now() + LOOK_WALL_S * host.speed
+            yield [self._tenancy.look()]
+
     async def _questions(self) -> _Chores:
-        """Ask again for what has had no answer, and now and then for an object that does not exist."""
-        host, store = self._host, self._uploads.store
-        if self._questions in self._troubles or host.now() >= self._probe_s:
-            self._probe_s = host.now() + PATIENCE_WALL_S * host.speed
-            yield [store.get(f"{store.owner}/nothing")]
+        """Ask again for what has had no answer."""
         for key, (delivery, _) in list(self._uploads.unanswered.items()):
             yield [self._uploads.find(key, delivery)]
 
@@ -105,26 +106,11 @@ class Uploader:
         if delivery is None or record.removed or not products.shelf.has(key, delivery):
             return
 
-        def read(index: int) -> bytes | None:
-            return None if products.is_removed(key, delivery) else products.read(key, delivery, index)
+        async def read(index: int) -> bytes | None:
+            return products.read(key, delivery, index)
 
-        async def move() -> None:
-            if await self._uploads.put(key, delivery, read) and not products.is_removed(key, delivery):
-                products.leave_to_store(key, delivery)
-
-        failure = await _failure_of(move())
-        if products.is_removed(key, delivery):  # The upload may have overtaken the deletion.
-            self._uploads.delete_soon(key, delivery)
-        elif failure is not None:
-            raise failure
-
-    async def _claim_ownerless(self) -> None:
-        """Note in the records what this disk shows, so that it outlasts the disk."""
-        while self._uploads.has_stored_without_owner:
-            with suppress(Unavailable):
-                await self._host.records.commit({OWNERLESS: 0}, {OWNERLESS: codec.encode(None)})
-                return
-            await sleep(self._host, SILENT_WALL_S * self._host.speed)
+        if await self._uploads.put(key, delivery, read):
+            products.leave_to_store(key, delivery)
 
 
 async def _failure_of(chore: Awaitable[object]) -> Unavailable | None:

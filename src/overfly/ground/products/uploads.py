@@ -11,12 +11,14 @@ The store has a product, lacks it, or does not say. In the last case a call rais
 
 import hashlib
 import math
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from dataclasses import dataclass, field
+from functools import partial
 from itertools import takewhile
 
 from overfly.ground.products.objects import NO_OWNER, name_of, read_whole
 from overfly.ground.products.parts import is_same, parts_of
+from overfly.ground.products.tenancy import FOLDERS
 from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future, spawn
@@ -27,8 +29,6 @@ from overfly.model.timeouts import HUNG_WALL_S, ROUND_WALL_S
 
 _DOUBTED = "doubted in the object store"
 _DELETIONS = "to delete from the object store"
-_OWNER = "owner in the object store"
-_OWNERLESS_NOTES = "uploaded products"
 _MAX_UNANSWERED = 64
 
 
@@ -40,7 +40,7 @@ class Deletion(codec.Extensible, frozen=True):
 
 def owners_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> list[str]:
     """Return the owner of the objects of a disk's fleet, if it has any. `labels` lists a bucket."""
-    return [owner for owner, _ in labels(_OWNER)]
+    return [owner for owner, _ in labels(FOLDERS)]
 
 
 @dataclass(eq=False)
@@ -57,14 +57,6 @@ class Uploads:
 
     def __post_init__(self) -> None:
         self._disk = self._host.disk
-        if self._disk.label(_OWNER, self.store.owner) is None:
-            self._disk.put(_OWNER, self.store.owner, b"", b"")
-            self._disk.sync()
-
-    @property
-    def has_stored_without_owner(self) -> bool:
-        """Whether this disk shows that its fleet has stored objects of `NO_OWNER`."""
-        return next(self._disk.labels(_OWNERLESS_NOTES), None) is not None
 
     def has_receipt(self, key: str, delivery: Delivery) -> bool:
         return self._receipt(key, delivery) is not None
@@ -90,10 +82,16 @@ class Uploads:
         return await found
 
     async def check(self, key: str, delivery: Delivery) -> bool:
-        """As `find`, but a product is not read if its objects have the tags on its receipt."""
+        """As `find`, but a product is not read if its objects have the tags on its receipt.
+
+        One whose objects have no owner is copied into this fleet's folder.
+        """
         receipt = self._receipt(key, delivery)
         try:
-            if receipt and receipt.tags and await self._tags(receipt.owner, key, delivery) == receipt.tags:
+            if receipt and receipt.owner == NO_OWNER:
+                if await self.put(key, delivery, partial(self._read_by_receipt, key, delivery)):
+                    return True
+            elif receipt and receipt.tags and await self._tags(receipt.owner, key, delivery) == receipt.tags:
                 return True
         except Unavailable:
             self._note_unanswered(key, delivery)
@@ -106,16 +104,32 @@ class Uploads:
             return data
         return await self._read_by_receipt(key, delivery, index) if await self.find(key, delivery) else None
 
-    async def put(self, key: str, delivery: Delivery, read: Callable[[int], bytes | None]) -> bool:
-        """Make sure that this fleet's own objects give back a product. Return False if `read` lacks a part."""
+    async def put(self, key: str, delivery: Delivery, read: Callable[[int], Awaitable[bytes | None]]) -> bool:
+        """Make sure that this fleet's own objects give back a product. Return False if `read` lacks a part.
+
+        So it does if the product has been removed. The upload may have overtaken the deletion, which is then repeated.
+        """
+        try:
+            is_there = await self._put(key, delivery, read)
+        except Unavailable:
+            if not self._is_removed(key, delivery):
+                raise
+        if self._is_removed(key, delivery):
+            self.delete_soon(key, delivery)
+            return False
+        return is_there
+
+    async def _put(
+        self, key: str, delivery: Delivery, read: Callable[[int], Awaitable[bytes | None]]
+    ) -> bool:
         owner = self.store.owner
         if await self._find_at(owner, key, delivery):
             return True
         for index in parts_of(delivery):
-            if (data := read(index)) is None:
+            if self._is_removed(key, delivery) or (data := await read(index)) is None:
                 return False
             await self.store.put(name_of(owner, key, delivery, index), data)
-        if not (await self._find_at(owner, key, delivery) or self._is_removed(key, delivery)):
+        if not await self._find_at(owner, key, delivery):
             raise Unavailable("the object store does not give back what it was given")
         return True
 
@@ -131,10 +145,9 @@ class Uploads:
         rows = ((row, codec.decode(label, Deletion)) for row, label in self._disk.labels(_DELETIONS, after))
         return takewhile(lambda pair: pair[1].due_s <= self._host.now(), rows)
 
-    async def delete(self, row: str, deletion: Deletion, owners: Iterable[str]) -> None:
-        for owner in owners:
-            for index in parts_of(deletion.delivery):
-                await self.store.delete(name_of(owner, deletion.key, deletion.delivery, index))
+    async def delete(self, row: str, deletion: Deletion) -> None:
+        for index in parts_of(deletion.delivery):
+            await self.store.delete(name_of(self.store.owner, deletion.key, deletion.delivery, index))
         self._disk.delete(_DELETIONS, row)
 
     def _receipt(self, key: str, delivery: Delivery) -> Receipt | None:

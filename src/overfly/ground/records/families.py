@@ -75,8 +75,8 @@ FAMILIES = (
     Family(_UPKEEP, None, Fate.DROPPED, Fate.KEPT),
     # Without this entry, a leader that was paused through an accepted loss can write nothing.
     Family((schema.LEADER,), None, Fate.DROPPED, Fate.DROPPED),
-    # The fleet that was backed up may still run, and keeps its objects.
-    Family((schema.OWNERLESS,), None, Fate.DROPPED, Fate.KEPT),
+    # A restored fleet has a new folder in the object store.
+    Family((schema.STORE_MARK,), None, Fate.DROPPED, Fate.KEPT),
     # No client may go on before it has been told what happened. An operator can name tokens that are to be restored.
     Family(("tokens",), "tokens", Fate.DROPPED, Fate.DROPPED),
     Family((schema.EXPIRY,), None, Fate.DROPPED, Fate.DROPPED),

@@ -58,7 +58,7 @@ class Removals:
     """Who has asked for each deletion that is waiting, and what resolves once it is written."""
 
     def delete(self, job: JobId, by: str) -> Future[None]:
-        """Write a delivered job's tombstone, unless its product is gone. Deletions that wait share one commit."""
+        """Write an ended job's tombstone, unless its product is gone. Deletions that wait share one commit."""
         is_idle = not self._to_delete
         _, written = self._to_delete.setdefault(job, (by, Future()))
         if is_idle:

@@ -21,7 +21,7 @@
     taken-in/SITE the latest era in which that site's products were given records: see `strays.py`.
     fleet/BASIS/N version N of the fleet: see `sequencer/versions.py`.
     fleet/file   what the last leader's fleet file said: see `sequencer/stops.py`.
-    ownerless-objects nothing. It says that the objects without an owner are this fleet's: see `products/objects.py`.
+    store-mark   the latest mark of the fleet's folder in the object store: see `products/tenancy.py`.
     pause        why admission is paused, while it is.
     backed-up    the mission time that the latest backup shows.
     trail/...    the audit trail: see `model/trail.py`.
@@ -72,7 +72,7 @@ BACKED_UP = "backed-up"
 HEAD = "job.archive"
 TOMBSTONE = "job.deleted/"
 EXPIRY = "expiry"
-OWNERLESS = "ownerless-objects"
+STORE_MARK = "store-mark"
 SEGMENT = "segment/"
 DIGEST = "digest/"
 JOBS_AND_HEAD = "job"

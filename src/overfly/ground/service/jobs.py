@@ -149,12 +149,15 @@ class JobService:
     async def delete_product(
         self, key: str, who: Principal, is_waiting: IsWaiting = always_waiting
     ) -> Answer:
-        """Delete a product for good. Only its owner may, and a product that is gone already is answered with 200."""
+        """Delete a product for good. Only its owner may, and a product that is gone already is answered with 200.
+
+        Of a failed job, this deletes what the stations have put by.
+        """
         if (record := (answer := await self.product(key, who)).record) is None:
             return answer
         if record.owner not in who.owners:
             return Answer(403, reason="only its owner may delete a product; an operator has `overfly expiry`")
-        if answer.code == 409:
+        if answer.code == 409 and record.status != "failed":
             return answer
         if not record.removed:
             if not await is_waiting():

@@ -3,14 +3,16 @@
 - The keys come only from the file that the fleet file names, which is read for each call so that they can be renewed.
   The library is always handed them, so it never asks a metadata service.
 - The fleet file alone says where objects go. The library does not see the environment's settings for AWS or proxies.
-- A server's errors may repeat the keys, so only the kind of an error leaves this module.
+- A server's errors may repeat the keys, so only an error's code or kind leaves this module.
 - An object is absent only if the server says `NoSuchKey`. Any other 404 may be a proxy's, or be about the bucket.
 """
 
 import asyncio
 import configparser
+import hashlib
 import os
-from collections.abc import Awaitable, Callable, Iterator
+import re
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from datetime import timedelta
 from functools import lru_cache
@@ -30,11 +32,26 @@ if TYPE_CHECKING:
     from obstore.store import S3Credential
 
 T = TypeVar("T")
+_CODE = re.compile(r"<Code>([A-Za-z][\w.]{0,63})</Code>", re.ASCII)
+_STATUS = re.compile(r"status code: (\d{3})\b")
+
+
+def place_of(folder: Path) -> str:
+    """Return a name for a site's folder that changes if it is copied, moved, or mounted on another machine.
+
+    It leaves out the host's name, since a container gets a new one whenever it is made again.
+    """
+    machine = b""
+    with suppress(OSError):
+        machine = Path("/etc/machine-id").read_bytes()
+    return hashlib.sha256(repr((machine, folder.resolve().parts, folder.stat().st_ino)).encode()).hexdigest()[
+        :16
+    ]
 
 
 class S3ObjectStore:
-    def __init__(self, settings: ProductStoreSettings, owner: str = "") -> None:
-        self._settings, self.url, self.owner = settings, settings.url, owner
+    def __init__(self, settings: ProductStoreSettings, owner: str = "", place: str = "") -> None:
+        self._settings, self.url, self.owner, self.place = settings, settings.url, owner, place
 
     def put(self, name: str, data: bytes) -> Future[None]:
         async def put(store: S3Store) -> None:
@@ -70,16 +87,25 @@ class S3ObjectStore:
         result, soon = Future[T](), asyncio.get_running_loop().call_soon
 
         async def run() -> None:
+            keys = "", "", ""
             try:
                 keys = _keys_in(self._settings.keys_file)
                 soon(result.resolve, await call(_client(self._settings, *keys, is_upload=is_upload)))
             except Unavailable as error:
                 soon(result.fail, error)
             except (BaseError, OSError, ValueError) as error:
-                soon(result.fail, Unavailable(f"the object store {self.url} fails ({type(error).__name__})"))
+                soon(result.fail, Unavailable(f"the object store {self.url} fails ({_kind_of(error, keys)})"))
 
         start_duty(run())
         return result
+
+
+def _kind_of(error: Exception, keys: Iterable[str]) -> str:
+    """Return S3's code for an error, or else its HTTP status, or else its type."""
+    text = str(error)
+    if (code := _CODE.search(text)) and not any(key and key in code[1] for key in keys):
+        return code[1]
+    return f"HTTP {status[1]}" if (status := _STATUS.search(text)) else type(error).__name__
 
 
 @contextmanager

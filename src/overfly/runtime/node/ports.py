@@ -273,9 +273,11 @@ class SiteProcessHost(StationProcessHost):
         self.network.on_contacts = Depot(Stock(contacts)).serve
         self.objects: ObjectStore | None = None
         if (store := deployment.fleet.settings.product_store) is not None:
-            from overfly.runtime.node.object_store import S3ObjectStore  # its threads do not survive a fork
+            # Its threads do not survive a fork.
+            from overfly.runtime.node.object_store import S3ObjectStore, place_of
 
-            self.objects = S3ObjectStore(store, owner_of(deployment.fleet_id, deployment.restored_s))
+            owner = owner_of(deployment.fleet_id, deployment.restored_s)
+            self.objects = S3ObjectStore(store, owner, place_of(deployment.folders.node(name)))
 
 
 def crash_on_loop_errors(crash: Callable[[BaseException], NoReturn]) -> None:

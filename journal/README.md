@@ -26,6 +26,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [new orbits](new-orbits.md) | versions of the fleet, and a contact plan that is mended and not made again |
 | [satellites' timelines](satellite-timelines.md) | orbits by when they hold, and work that does not grow with the updates |
 | [joining and leaving](joining-and-leaving.md), [shipping the contact plan](shipping-the-contact-plan.md) | a roster that only grows; each block made once |
+| [a stated fleet file](a-stated-fleet-file.md) | a start changes the fleet only on an operator's word, which hosts carry to the leader |
 | [codec](codec.md), [migrations](migrations.md), [eras](eras.md) | formats that can be added to; one door for old data; which history a job belongs to |
 | [one table of holders](one-table-of-holders.md) | who holds a piece, and blame that follows from typed breaks |
 | [what is left to delete](what-is-left-to-delete.md) | a search for dead and repeated code, and why it found little |

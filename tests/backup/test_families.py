@@ -13,7 +13,7 @@ from overfly.backup.take import take_backup
 from overfly.ground.records import schema
 from overfly.ground.records.families import is_declared
 from overfly.ground.records.loss import records_after_loss
-from overfly.ground.records.schema import BACKED_UP, EXPIRY, HEAD, STORE_MARK, Head
+from overfly.ground.records.schema import BACKED_UP, EXPIRY, HEAD, LAST_FILE, STORE_MARK, Head
 from overfly.model import codec, preconditions
 from overfly.model.backup import Snapshot
 from overfly.orders.order import StandingOrder
@@ -69,7 +69,7 @@ def restored(folder: Path, fleet: Path = SMALL) -> dict[str, bytes]:
     left = find_leftovers(disks=list(folder.glob("lost*")))
     restore_fleet(take_backup(WithDesk(), folder / "backup"), fleet, folder / "data", (), left)
     ((_, snapshot, _),) = read_copies(folder / "data/disks/nodes" / small().sites[0])
-    return settings_in({entry.key: entry.value for entry in snapshot.entries})
+    return settings_in({entry.key: entry.value for entry in snapshot.entries if entry.key != LAST_FILE})
 
 
 def most() -> int:

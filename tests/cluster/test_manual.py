@@ -3,11 +3,9 @@
 import hashlib
 import json
 import random
-import re
 import shutil
 import socket
 import time
-from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
@@ -29,7 +27,7 @@ pytestmark = pytest.mark.skipif(
     not all(map(shutil.which, ("curl", "jq", "openssl"))), reason="the manual uses curl, jq and openssl"
 )
 
-GROUND = ("g1", "g2", "g3")
+GROUND = ("g1", "g2", "g3", "g4", "g5")
 LEAD_S = 1800
 
 
@@ -44,8 +42,8 @@ def start(reader: Reader, *names: str, bundles: str = "bundles", data: str = "da
         reader.types(f"overfly host {bundles}/hosts/{name} --data {data}/{name} {more} &")
 
 
-def await_ready(reader: Reader, bundles: str = "bundles") -> None:
-    for name in GROUND:
+def await_ready(reader: Reader, bundles: str = "bundles", sites: int = len(GROUND)) -> None:
+    for name in GROUND[:sites]:
         ask = f"curl -sf --cacert {bundles}/credentials/ca.pem https://{name}.example.net:10000/readyz"
         reader.types(f"until {ask}; do sleep 0.2; done")
 
@@ -76,7 +74,7 @@ def start_before_a_reboot(reader: Reader, folder: Path) -> float:
         reboot_s = round(began_s + lead_s)
         write_faults(folder / "faults.jsonl", [Fault(reboot_s, "reboot", "a-001", for_s=300)])
         start(reader, *GROUND, bundles="rehearsal", data="rehearsed", more="--faults faults.jsonl")
-        await_ready(reader, "rehearsal")
+        await_ready(reader, "rehearsal", sites=3)
         if (ready_s := clock(time.time())) < reboot_s:
             return max(0, ready_s) + lead_s
         stop_all(reader)
@@ -103,21 +101,24 @@ def test_the_tutorial_and_the_guides_that_use_its_fleet(tmp_path: Path) -> None:
     assert (tmp_path / "port.tif").read_bytes() == (tmp_path / "out/products/port.tif").read_bytes()
 
 
-def test_a_cluster_is_deployed_changed_and_restored(tmp_path: Path, hosts: dict[str, str]) -> None:
-    # This cluster's mission time is real time, so its elements must be of today.
-    today = f"epoch = {datetime.now(UTC):%Y-%m-%dT%H:%M:%SZ}"
-    text = re.sub(r"epoch = \S+", today, three_site_fleet(tmp_path).read_text())
-    fleet, _ = write_changing_fleet(tmp_path, text, [Shift(0, 0, {"3": 1}), Shift(0, 0, {}, {"0": 300})])
-    text = fleet.read_text()
+def write_later_files(folder: Path) -> None:
+    """Give the reader's fleet an element file, and write the files with which the manual changes that fleet."""
+    shifts = [Shift(0, 0, {"3": 1}), Shift(0, 0, {}, {"0": 300})]
+    text = write_changing_fleet(folder, (folder / "fleet.toml").read_text(), shifts)[0].read_text()
     faster = text.replace("down_mbps = 400", "down_mbps = 500")
     assert faster != text
-    (tmp_path / "faster-links.toml").write_text(faster)
-    (tmp_path / "version-2.json").rename(tmp_path / "fresh.json")
-    (tmp_path / "new.toml").write_text(faster.replace("fleet.json", "version-3.json"))
+    (folder / "faster-links.toml").write_text(faster)
+    (folder / "version-2.json").rename(folder / "fresh.json")
+    (folder / "new.toml").write_text(faster.replace("fleet.json", "version-3.json"))
 
+
+def test_a_cluster_is_deployed_changed_and_restored(tmp_path: Path, hosts: dict[str, str]) -> None:
     with reading("cluster", tmp_path, hosts) as reader:
+        reader.types("overfly init")
+        reader.read_up_to("cluster init")
+        write_later_files(tmp_path)
         reader.read_up_to("export OVERFLY_DATA")
-        start(reader, "g2", "g3", "o1")
+        start(reader, *GROUND[1:], "o1")
         await_ready(reader)
         reader.read_up_to("cluster update")
         reader.types("overfly admission pause 'faster links'")

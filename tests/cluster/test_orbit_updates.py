@@ -13,8 +13,8 @@ from overfly.backup.lost_folders import Leftovers
 from overfly.backup.restore import restore_fleet
 from overfly.backup.take import take_backup
 from overfly.client import Client
-from overfly.ground.sequencer.updates import Outlook
-from overfly.ground.sequencer.version_records import first_orbits_entry, writes_for
+from overfly.ground.fleet.updates import Outlook
+from overfly.ground.fleet.version_records import first_orbits_entry, writes_for
 from overfly.model.almanac import Almanac, FleetVersion
 from overfly.model.backup import Snapshot
 from overfly.model.errors import InputError, OverflyError

@@ -15,7 +15,7 @@ from overfly.audit.geometry import Orbits
 from overfly.audit.record import Contact
 from overfly.contacts.mending import NOTICE_S, BlockMender
 from overfly.contacts.plan import PUBLISHED_S, ContactPlan
-from overfly.ground.sequencer.updates import Outlook, Update
+from overfly.ground.fleet.updates import Outlook, Update
 from overfly.model.almanac import Almanac, FleetVersion
 from overfly.model.fleet import Variant
 from overfly.model.roster import RosterChange

@@ -1,15 +1,19 @@
 """A node's almanac, through repeated and overtaken word, restarts, damage, another fleet file and a restore."""
 
+from pathlib import Path
 from types import SimpleNamespace
 
+import pytest
 from msgspec.structs import replace
 
+from overfly.contacts.notices import COMMITTED, RESTORED, Notice, NoticeFile, install_for_other_file
 from overfly.dtn.almanac_keeper import AlmanacKeeper
 from overfly.model.almanac import Almanac, FleetVersion
 from overfly.model.fleet import Fleet
 from overfly.model.messages import NewVersions
 from overfly.model.roster import RosterChange
 from overfly.simulation.disk import MemoryDisk
+from tests.simulation.starts import installed
 from tests.swarm.fleets import fleet_of
 
 FLEET = fleet_of("sparse")
@@ -17,11 +21,15 @@ SECOND, THIRD, FOURTH = (FleetVersion.of(n, 0, 100 * n, FLEET.satellites[:n]) fo
 NOW_S = 1000
 
 
-def start(disk: MemoryDisk, *words: NewVersions, fleet: Fleet = FLEET) -> tuple[FleetVersion, ...]:
+def start(
+    disk: MemoryDisk, *words: NewVersions, fleet: Fleet = FLEET, given: tuple[FleetVersion, ...] = ()
+) -> tuple[FleetVersion, ...]:
     """Start a node on `disk`, have it hear `words`, and return the versions that it then has."""
     almanac = Almanac()
     host = SimpleNamespace(name=FLEET.names[0], disk=disk, now=lambda: NOW_S, log=lambda *_, **__: None)
-    (keeper := AlmanacKeeper(host, fleet, almanac)).load()
+    keeper = AlmanacKeeper(host, fleet, almanac)
+    keeper.installed = given
+    keeper.load()
     for word in words:
         keeper.hear(word)
     return almanac.versions
@@ -53,22 +61,36 @@ def test_after_a_restore_the_records_decide() -> None:
     assert start(disk := full_disk(), NewVersions((SECOND,), 2, NOW_S + 1)) == start(disk) == (SECOND,)
 
 
-def test_a_satellite_carries_over_the_orbits_whose_elements_a_stop_leaves_alone() -> None:
+def test_a_satellite_carries_over_the_orbits_whose_elements_a_stop_leaves_alone(tmp_path: Path) -> None:
     same, edited, *others = FLEET.satellites
     fresh = FleetVersion.of(2, 0, 0, [replace(one, raan_deg=0.01) for one in (same, edited)])
     start(disk := MemoryDisk(), NewVersions((fresh,), 2, 0))
     file = replace(FLEET, satellites=(same, replace(edited, raan_deg=77), *others))
-    for _ in range(2):
-        (carried,) = start(disk := disk.after_crash(), fleet=file)
+    for given in (installed(tmp_path, Notice.of(FLEET, (0, 0), [fresh]), file, NOW_S), ()):
+        (carried,) = start(disk := disk.after_crash(), fleet=file, given=given)
         assert list(carried.elements()) == [replace(same, raan_deg=0.01)]
 
 
-def test_a_satellite_that_goes_back_to_its_earlier_file_has_its_versions_again() -> None:
-    disk = full_disk()
-    for dropped in (1, 1, 2):
-        start(disk, fleet=replace(FLEET, satellites=FLEET.satellites[:-dropped]))
+@pytest.mark.parametrize("is_any_orbit_kept", [True, False])
+def test_a_satellite_that_goes_back_to_its_earlier_file_has_its_versions_again(
+    tmp_path: Path, is_any_orbit_kept: bool
+) -> None:
+    moved = FleetVersion.of(2, 0, 0, [replace(FLEET.satellites[0], raan_deg=0.01)])
+    last = Notice.of(FLEET, (0, 0), versions := (moved, THIRD, FOURTH) if is_any_orbit_kept else (moved,))
+    start(disk := MemoryDisk(), NewVersions(versions, versions[-1].number, 0))
+    NoticeFile(tmp_path / COMMITTED, FLEET).write(last)
+    others = (
+        replace(FLEET, satellites=FLEET.satellites[not is_any_orbit_kept : -dropped]) for dropped in (1, 1, 2)
+    )
+    for file in (*others, FLEET):
+        install_for_other_file(tmp_path, file, NOW_S)
+        start(disk, fleet=file, given=NoticeFile(tmp_path / RESTORED, file).read().versions)
         disk.sync()
-    assert start(disk) == start(disk.after_crash()) == (SECOND, THIRD, FOURTH)
+    assert start(disk) == start(disk.after_crash()) == versions
+
+
+def test_an_erased_satellite_gets_nothing_from_its_host() -> None:
+    assert start(MemoryDisk(), given=(SECOND,)) == ()
 
 
 def test_versions_stay_ended_once_ground_control_has_spoken_for_another_file() -> None:

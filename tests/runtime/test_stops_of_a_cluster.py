@@ -8,14 +8,17 @@ from unittest.mock import Mock
 
 import pytest
 
+from overfly.backup.roster import restored_on
 from overfly.model.errors import InputError
 from overfly.model.fleet_file import load_fleet
 from overfly.runtime.cluster import credentials
 from overfly.runtime.cluster.file import Cluster, Host, cluster_text
 from overfly.runtime.cluster.host import HostOptions, host, host_folders, prepare_restored_host
 from overfly.runtime.cluster.placement import place
+from overfly.runtime.etcd.copies import RECORDS_FOLDER, write_first_copy
 from overfly.runtime.shipping.stock import published_plan
 from tests.backup.test_roster import WouldStart
+from tests.cli.test_orders import overfly
 from tests.fleets import SMALL
 
 
@@ -111,3 +114,28 @@ def test_a_host_keeps_its_tables_only_in_the_same_world(
     with pytest.raises(WouldStart):
         host(old.folder / "hosts/h5", data, HostOptions((), None, 1, False), print)
     assert any(data.rglob("*.table")) == (stations == "a")
+
+
+def test_a_host_refuses_the_bundle_of_a_file_that_a_later_one_has_replaced(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    old, data = found(tmp_path, "a"), tmp_path / "data"
+    new = credentials.update(old.folder, write_fleet(tmp_path / "new.toml", "ab"))
+    records = restored_on({}, new.fleet, 0, new.cluster.stated_s).records
+    write_first_copy(host_folders(data).node(new.fleet.sites[0]) / RECORDS_FOLDER, dict(records))
+    prepare_restored_host(data, new, 0)
+    monkeypatch.setattr("overfly.runtime.cluster.host.Supervisor", Mock(side_effect=WouldStart))
+    with pytest.raises(InputError, match=r"other `stations`.*overfly cluster update"):
+        host(old.folder / "earlier/1/hosts/h0", data, HostOptions((), None, 1, False), print)
+    credentials.update(old.folder, write_fleet(tmp_path / "new.toml", "a", 500))
+    with pytest.raises(WouldStart):
+        host(old.folder / "hosts/h0", data, HostOptions((), None, 1, False), print)
+
+
+@pytest.mark.parametrize("more", [(), ("--start-in", "0")])
+def test_no_cluster_is_made_that_would_wait_for_its_epoch(tmp_path: Path, more: tuple[str, ...]) -> None:
+    (file := tmp_path / "fleet.toml").write_text(SMALL.read_text().replace("epoch = 2027", "epoch = 2199"))
+    hosts = [f"--host=h{i}=127.0.0.{i + 1}" for i in range(5)]
+    said = overfly("cluster", "init", tmp_path / "bundles", "--fleet", file, *hosts, *more)
+    assert (tmp_path / "bundles").exists() == bool(more) == (said.exit_code == 0)
+    assert more or "`epoch` is 2199-01-04" in said.stderr

@@ -1,22 +1,26 @@
 """What a fleet file merely repeats undoes nothing that has been said since, and what a stop has ended stays ended."""
 
 from pathlib import Path
-from unittest.mock import patch
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from overfly.ground.fleet import file_record
+from overfly.ground.fleet.updates import Outlook, Update
+from overfly.ground.fleet.version_records import (
+    first_orbits_entry,
+    outlook_in,
+    read_fleet_records,
+    writes_for,
+)
 from overfly.ground.records.schema import VERSION
-from overfly.ground.sequencer.updates import Outlook, Update
-from overfly.ground.sequencer.version_records import first_orbits_entry, read_with_ended, writes_for
 from overfly.model import codec
 from overfly.model.almanac import Almanac, FleetVersion, OrbitsChanged, basis_of
 from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.roster import RosterChange
-from overfly.runtime.same_world import describe_file, describe_world
-from overfly.simulation.machine import Machine
+from tests.simulation.starts import change_from, described, leave_records, start_on, stated
 from tests.simulation.test_outages import answer, service
 from tests.simulation.test_refits import draft_of, with_stores
 from tests.simulation.test_timelines import Flight
@@ -40,23 +44,6 @@ def hand_in_file(
     said = answer(flight, service(flight).change_orbits(draft, may_wait=not from_s))
     flight.run(1000)
     return msgspec.json.decode(said.body, type=OrbitsChanged)
-
-
-def start_on(flight: Flight, file: Fleet, unrecorded: Fleet | None = None) -> None:
-    """Restart with hosts that describe their file as `file`, and that last ran an earlier release on `unrecorded`."""
-    described, world = (
-        describe_file(file, describe_world(file)),
-        describe_world(unrecorded) if unrecorded else {},
-    )
-    with patch.multiple(Machine, fleet_file=described, unrecorded_world=world):
-        flight.restart()
-
-
-def inherit(flight: Flight, file: Fleet, *versions: FleetVersion) -> None:
-    """Restart hosts that ran on `file`, with records that have nothing of the fleet but these versions for it."""
-    put, _ = writes_for(Outlook(file, Almanac()), Outlook(file, Almanac(versions)))
-    flight.world.cluster.commit({}, put, ())
-    start_on(flight, flight.world.fleet.first, file)
 
 
 def store_mb(almanac: Almanac, file: Fleet) -> float:
@@ -115,7 +102,7 @@ def test_a_refit_does_not_return_when_a_later_one_is_ended_by_a_stop() -> None:
 def test_a_refit_that_a_stop_has_ended_does_not_return_with_the_old_file(tmp_path: Path) -> None:
     flight = Flight(tmp_path)
     old = with_stores(running := flight.world.fleet.first, 70_000)
-    inherit(flight, old, Almanac().next_version(old, draft_of(with_stores(old, 90_000)), 0))
+    change_from(flight, old, Almanac().next_version(old, draft_of(with_stores(old, 90_000)), 0))
     latest = flight.almanac.latest
     flight.restart()
     assert flight.almanac.latest == latest
@@ -129,23 +116,23 @@ def test_a_refit_of_an_earlier_release_holds_until_a_stop_changes_that_hardware(
     flight = Flight(tmp_path)
     first = flight.world.fleet.first
     refit = Almanac().next_version(first, draft_of(with_stores(first, 90_000)), 0)
-    inherit(flight, first, replace(refit, nodes=replace(refit.nodes, first_fittings=())))
-    assert [store_mb(flight.almanac, file) for file in (first, with_stores(first, 80_000))] == [
-        90_000,
-        80_000,
-    ]
+    leave_records(flight, first, replace(refit, nodes=replace(refit.nodes, first_fittings=())))
+    start_on(flight, described(with_stores(first, 80_000)))
+    assert store_mb(flight.almanac, first) == 90_000
+    start_on(flight, stated(first))
+    assert store_mb(flight.almanac, first) == first.satellite.storage_mb
 
 
 def test_the_orbits_of_an_earlier_release_are_carried_over_a_later_stop(tmp_path: Path) -> None:
     flight = Flight(tmp_path)
     first, fresh = flight.world.fleet.first, replace(flight.draft(0, 0, 0.01), number=2)
-    inherit(flight, first, fresh)
+    leave_records(flight, first, fresh)
+    start_on(flight, described(first))
     assert flight.almanac.latest == 2
-    records = flight.world.machines[flight.leader()].records
-    found = answer(
-        flight, spawn(read_with_ended(records, replace(first, satellites=first.satellites[:-1]), 0))
-    )
-    assert found[0].waiting and found[0].waiting.timelines() == fresh.timelines()
+    records = answer(flight, spawn(read_fleet_records(flight.world.machines[flight.leader()].records)))
+    fewer = replace(first, satellites=first.satellites[:-1])
+    found = outlook_in(file_record.start_on(records, fewer, stated(fewer), 0).records, fewer)
+    assert found.waiting and found.waiting.timelines() == fresh.timelines()
 
 
 def test_the_orbits_of_an_earlier_release_are_carried_over_to_a_file_with_its_joiners(tmp_path: Path) -> None:
@@ -155,7 +142,9 @@ def test_the_orbits_of_an_earlier_release_are_carried_over_to_a_file_with_its_jo
     file = FleetVersion.of(0, 0, 0, latest.satellites, nodes=RosterChange.listing(latest))
     planned = codec.encode([flight.draft(1, 30_000, 5)])
     flight.world.cluster.commit({}, {f"{VERSION}{basis_of(old)}.planned": planned}, ())
-    inherit(flight, old, Almanac().next_version(old, file, 0), replace(flight.draft(0, 0, 0.01), number=3))
+    change_from(
+        flight, old, Almanac().next_version(old, file, 0), replace(flight.draft(0, 0, 0.01), number=3)
+    )
     assert flight.degrees(0, 50_000) == [0.01]
     flight.hand_in(1, 20_000, 0.02)
     assert flight.degrees(1, 29_999, 30_000) == [0.02, 5]
@@ -169,5 +158,5 @@ def test_a_stop_with_the_latest_file_keeps_fresh_orbits_after_its_version_is_squ
     filed, _ = old.updated(Update(file, 0), 0, 0)
     squashed = filed._replace(almanac=Almanac([replace(flight.draft(0, 0, 0.01), number=3, squashed=(1, 7))]))
     flight.world.cluster.commit({}, writes_for(old, squashed)[0] | first_orbits_entry(squashed), ())
-    flight.restart()
+    start_on(flight, stated(latest))
     assert flight.degrees(0, 50_000) == [0.01]

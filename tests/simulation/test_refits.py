@@ -5,15 +5,16 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from overfly.ground.fleet.updates import Outlook
+from overfly.ground.fleet.version_records import first_orbits_entry, writes_for
 from overfly.ground.records.schema import VERSION
-from overfly.ground.sequencer.updates import Outlook
-from overfly.ground.sequencer.version_records import first_orbits_entry, writes_for
 from overfly.model import codec
 from overfly.model.almanac import Almanac, FleetVersion, basis_of
 from overfly.model.fleet import Fleet
 from overfly.model.roster import RosterChange
 from overfly.resources.ledger import Ledger
 from tests.simulation.stage import Stage, chain
+from tests.simulation.starts import hosts_with, stated
 from tests.simulation.test_outages import answer, service
 from tests.swarm.fleets import fleet_of
 
@@ -94,8 +95,10 @@ def test_a_stop_keeps_the_fresh_orbits_of_the_satellites_whose_elements_it_leave
     fresh = FleetVersion.of(2, 0, 0, [replace(one, raan_deg=0.01) for one in (same, edited)])
     refreshed = earlier._replace(almanac=Almanac([fresh]))
     stage.world.cluster.commit({}, writes_for(earlier, refreshed)[0] | first_orbits_entry(refreshed), ())
+    file = stated(fleet.first)
     for _ in range(2):
-        stage.strike("reboot", stage.leader(), for_s=600)
-        stage.run(2000)
+        with hosts_with(file):
+            stage.strike("reboot", stage.leader(), for_s=600)
+            stage.run(2000)
         flown = stage.ground_control.state.contacts.almanac.fleet_at(fleet, stage.now_s).satellites
         assert flown[:2] == (replace(same, raan_deg=0.01), edited)

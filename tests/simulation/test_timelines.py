@@ -17,6 +17,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.roster import RosterChange
 from tests.new_orbits import Shift
 from tests.simulation.stage import Stage, chain
+from tests.simulation.starts import start_on
 from tests.simulation.test_outages import answer, service
 
 
@@ -185,7 +186,7 @@ def test_the_manoeuvres_that_an_earlier_release_had_planned_are_flown(tmp_path: 
         [flight.draft(0, 30_000, 5), flight.draft(1, 40_000, 6), flight.draft(0, 50_000, 7)]
     )
     flight.world.cluster.commit({}, {f"{VERSION}{basis_of(flight.world.fleet)}.planned": planned}, ())
-    flight.restart()
+    start_on(flight, None)
     flight.hand_in(0, 20_000, 0.01)
     assert (flight.degrees(0, 25_000, 30_000, 50_000), flight.degrees(1, 39_999, 40_000)) == (
         [0.01, 5, 7],

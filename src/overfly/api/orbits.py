@@ -65,7 +65,7 @@ def orbit_routes(service: OperatorService, contacts: ContactPlan, file: FileDesc
             orbits, later, nodes, foreign = await asyncio.to_thread(
                 read_orbits, asked, fleet, max(from_s, now_s), now_s if may_wait else None
             )
-            if file is not None:
+            if file is not None and asked.fleet is not None:
                 require_same_files(asked.checksums, file.world, "fleet")
         if foreign:  # A satellite that has just joined must not be taken for one of them.
             if isinstance(known := await awaited(service.fleet_versions()), Answer):

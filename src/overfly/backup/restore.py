@@ -34,10 +34,10 @@ from msgspec.structs import replace
 
 from overfly.backup.folder import Backup, new_private_folder
 from overfly.backup.lost_folders import Leftovers
-from overfly.backup.lost_world import lost_ports, lost_world_entry
-from overfly.backup.roster import give_notice, restored_notice
+from overfly.backup.roster import give_notice, restored_notice, restored_on
 from overfly.backup.since import Since
 from overfly.contacts.notices import take_restored
+from overfly.ground.fleet.file_record import Start
 from overfly.ground.network.membership import product_sites_in_order
 from overfly.ground.products.parts import put_product
 from overfly.ground.records.archive import ArchivedJob, Segment, append_segment, note_era
@@ -58,7 +58,7 @@ from overfly.runtime.cluster import credentials
 from overfly.runtime.cluster.host import host_folders, prepare_restored_host
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, write_first_copy
 from overfly.runtime.etcd.owner import OWNER, of_another_cluster, read_owner
-from overfly.runtime.launch.up import prepare_restored
+from overfly.runtime.launch.up import ports_served, prepare_restored
 from overfly.runtime.node.disk import SqliteDisk
 from overfly.security.tokens import initial_records
 
@@ -99,7 +99,6 @@ def restore_fleet(
     data: Path,
     keep_tokens: Collection[str],
     left: Leftovers,
-    ran_on: Fleet | None = None,
 ) -> Restored:
     """Restore `backup` into the new folder `data`, from which `overfly up` can then start the fleet."""
     fleet = load_fleet(fleet_path)
@@ -108,13 +107,14 @@ def restore_fleet(
         _refuse_other_fleets(left, {own})
     with _new_data_folder(data) as draft:
         since = Since(backup, left, fleet, draft)
-        ports = frozenset({*backup.manifest.ports, *lost_ports(left.nodes)})
+        ports = frozenset(
+            {*backup.manifest.ports, *ports_served({node.parent.parent.parent for node in left.nodes})}
+        )
         folders = prepare_restored(fleet_path, draft, since.last_s, own, ports)
         sites = {site: folders.node(site) for site in fleet.sites}
-        take_restored(
-            restored_notice(fleet, since.later.carried().records, since.last_s), folders.contacts, fleet
-        )
-        return _fill(backup, fleet, sites, since.last_s, keep_tokens, since, left, ran_on)
+        start = restored_on(since.later.carried().records, fleet, since.last_s)
+        take_restored(restored_notice(fleet, start.records), folders.contacts, fleet)
+        return _fill(backup, fleet, sites, since.last_s, keep_tokens, since, start)
 
 
 def restore_cluster(
@@ -123,7 +123,6 @@ def restore_cluster(
     data: Path,
     keep_tokens: Collection[str],
     left: Leftovers,
-    ran_on: Fleet | None = None,
 ) -> Restored:
     """Restore `backup` for a cluster, into one folder under `data` for each host that runs a control site.
 
@@ -151,10 +150,11 @@ def restore_cluster(
                 f"{since.last_s:.0f} s to {now_s:.0f} s; check this machine's clock. If this cluster was "
                 f"made anew, write `starts = {starts.isoformat(timespec='seconds')}` in that file, and restore again"
             )
-        restored = _fill(backup, bundle.fleet, sites, now_s, keep_tokens, since, left, ran_on)
+        start = restored_on(since.later.carried().records, bundle.fleet, now_s, bundle.cluster.stated_s)
+        restored = _fill(backup, bundle.fleet, sites, now_s, keep_tokens, since, start)
         renewed = credentials.renew_for_restore(bundles_folder)
         issued = (file.parent for file in bundles_folder.glob(f"{credentials.HOSTS}/*/{credentials.CLUSTER}"))
-        give_notice(issued, bundle.fleet, restored_notice(bundle.fleet, since.later.carried().records, now_s))
+        give_notice(issued, bundle.fleet, restored_notice(bundle.fleet, start.records))
         for host in set(hosts.values()):
             prepare_restored_host(draft / host, renewed, now_s)
     return replace(restored, hosts=tuple(dict.fromkeys(hosts.values())))
@@ -204,8 +204,7 @@ def _fill(
     now_s: float,
     keep_tokens: Collection[str],
     since: Since,
-    left: Leftovers,
-    ran_on: Fleet | None,
+    start: Start,
 ) -> Restored:
     """Write the backup's job archive, initial records and products into the control sites' `folders`.
 
@@ -213,7 +212,6 @@ def _fill(
     """
     kept, dropped = _choose_tokens(backup.tokens(), keep_tokens)
     carried = since.later.carried()
-    last_file = lost_world_entry(carried.records, left.nodes, fleet, backup.manifest.mission_s, ran_on)
     sites = _Sites(fleet, {site: SqliteDisk(folder) for site, folder in folders.items()}, since)
     for jobs in chain(backup.segments(), _in_segments(backup.recent_jobs())):
         own_records = (job for job in jobs if not job.history.record.removed)
@@ -231,10 +229,11 @@ def _fill(
     head = Head(
         sites.segments, first_cursor + len(tombstones), next_era(since.eras, time.time()), since.horizon
     )
-    records = carried.records | {HEAD: encode(head), **initial_records(kept), **sites.digests}
-    records |= records_of(since.later.trail()) | last_file
+    records = {**start.records, HEAD: encode(head), **initial_records(kept), **sites.digests}
+    records |= records_of(since.later.trail())
     records[BACKED_UP] = encode(backup.manifest.mission_s)
-    records = appending(_restoring(backup, now_s, kept, since), records)
+    for act in (*start.acts, _restoring(backup, now_s, kept, since)):
+        records = appending(act, records)
     sites.close(head.era)
     for folder in folders.values():
         write_first_copy(folder / RECORDS_FOLDER, records)

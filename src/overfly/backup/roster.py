@@ -9,18 +9,26 @@ from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 from overfly.contacts.notices import COMMITTED, Notice, NoticeFile
-from overfly.ground.sequencer.version_records import recovered
-from overfly.model.almanac import basis_of
+from overfly.ground.fleet.file_record import Start, restore_on
+from overfly.ground.fleet.version_records import outlook_in
 from overfly.model.fleet import Fleet
+from overfly.runtime.migrations.versions import upgraded_versions
+from overfly.runtime.same_world import describe_file, describe_world
 
 _BEFORE_ANY_LEADER = -1.0, 0.0
 
 
-def restored_notice(fleet: Fleet, records: Mapping[str, bytes], now_s: float) -> Notice:
-    """Return the versions in the records, or the one that the first leader will carry over from another fleet file."""
-    _, almanac, waiting, _ = recovered(records, fleet, now_s).outlook
+def restored_on(records: Mapping[str, bytes], fleet: Fleet, now_s: float, stated_s: float = 0) -> Start:
+    """Return a lost fleet's records, with the file of `fleet` as the one that it runs on."""
+    file = describe_file(fleet, describe_world(fleet), stated_s)
+    return restore_on(upgraded_versions(records, fleet, now_s), fleet, file, now_s)
+
+
+def restored_notice(fleet: Fleet, records: Mapping[str, bytes]) -> Notice:
+    """Return the versions in the records, or the one with the orbits that are kept from another fleet file."""
+    _, almanac, waiting, _ = outlook_in(records, fleet)
     versions = (waiting,) if waiting and waiting.is_carried_over else almanac.versions
-    return Notice(_BEFORE_ANY_LEADER, versions, basis_of(fleet))
+    return Notice.of(fleet, _BEFORE_ANY_LEADER, versions)
 
 
 def give_notice(bundles: Iterable[Path], fleet: Fleet, notice: Notice) -> None:

@@ -52,6 +52,11 @@ def init(
     if start_in is None and speed != 1:
         raise InputError("--speed: only at speed 1 can mission time be real time; give --start-in too")
     loaded = tell_inputs(fleet)
+    if start_in is None and loaded.epoch > datetime.now(UTC):
+        raise InputError(
+            f"{fleet}: `epoch` is {loaded.epoch:%Y-%m-%d %H:%M} UTC, and the cluster would serve nothing until then; "
+            "give an epoch that has passed, or give --start-in 0 to have the cluster's clock begin at the epoch now"
+        )
     starts = loaded.epoch if start_in is None else datetime.now(UTC) + timedelta(seconds=start_in)
     hosts = place(loaded, _hosts(host, first_port), _hosts(ground or [], first_port))
     cluster = Cluster(speed, starts, hosts, planners=tuple(planner or ()))
@@ -95,14 +100,23 @@ def add_host(
 def update(
     folder: ClusterFolder,
     fleet: Annotated[
-        Path | None, typer.Option(help="A fleet file that `overfly fleet change` refuses.")
+        Path | None,
+        typer.Option(help="The whole fleet from the next start on, for a change that takes a stop."),
     ] = None,
     as_json: AsJson = False,
 ) -> None:
     """Issue every bundle again, with new keys, after a change to the fleet or the cluster file."""
     from overfly.runtime.cluster import credentials
+    from overfly.runtime.cluster.file import read_cluster
 
-    _announce(credentials.update(folder, fleet, lambda: _require_idle(folder)), as_json)
+    joined = read_cluster(folder / credentials.CLUSTER).places
+    _announce(bundle := credentials.update(folder, fleet, lambda: _require_idle(folder)), as_json)
+    if fleet and (left_out := [node for node in joined if node not in bundle.fleet.index]):
+        print(
+            f"overfly: {fleet} leaves out {', '.join(left_out)}. If it changes the fleet, they are gone once the hosts "
+            "start on it. To keep them, update again with a copy of the file that added them.",
+            file=sys.stderr,
+        )
     if not as_json:
         print(f"Only if this cluster has never run, first delete {folder / credentials.HOSTS}/*/*.started.")
 

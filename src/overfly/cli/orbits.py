@@ -1,5 +1,6 @@
 """Commands with which an operator changes a running fleet."""
 
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated
 
@@ -10,6 +11,8 @@ from overfly.cli.options import AsJson
 from overfly.cli.output import print_json, show
 from overfly.cli.times import start_in
 from overfly.model.almanac import Manoeuvre, OrbitsChanged
+from overfly.model.endpoints import ENDPOINTS
+from overfly.model.errors import InputError
 
 _NAMED = 10
 _SOON = "+1800"
@@ -50,6 +53,13 @@ def change(
             help="Retire this leaving node without draining it. Data that only it holds is lost.",
         ),
     ] = None,
+    at_next_start: Annotated[
+        bool,
+        typer.Option(
+            "--at-next-start",
+            help="Make a change that takes a stop, such as a new operation, at the next start of `overfly up`.",
+        ),
+    ] = False,
     dry_run: DryRun = False,
     as_json: AsJson = False,
 ) -> None:
@@ -57,6 +67,10 @@ def change(
     from overfly.runtime.cluster.credentials import CLUSTER
     from overfly.runtime.cluster.file import read_cluster
 
+    if at_next_start:
+        if address.data is None or start:
+            raise InputError("--at-next-start: give the --data folder of `overfly up`, and no --from")
+        return _change_at_next_start(file, address.data, give_up or (), dry_run, as_json)
     path = address.data and address.data / CLUSTER
     places = read_cluster(path).places if path and path.exists() else {}
     with address.connect() as client:
@@ -73,6 +87,23 @@ def change(
         for node in give_up or ()
     )
     show(done, _in_words(done, is_dry_run=dry_run) + "".join(lost), as_json)
+
+
+def _change_at_next_start(
+    file: Path, data: Path, give_up: Sequence[str], dry_run: bool, as_json: bool
+) -> None:
+    from overfly.runtime.launch.up import change_at_next_start
+
+    data = data.parent if data.name == ENDPOINTS else data
+    said = change_at_next_start(file, data, give_up, is_dry_run=dry_run)
+    parts = {"Joining": said.joining, "Leaving": said.leaving, "The file's hardware again": said.refitted}
+    lines = [
+        f"The next start on this file {'would change' if dry_run else 'changes'} the fleet: {said.differs}."
+    ]
+    lines += [f"  {what}: {_some(names)}" for what, names in parts.items() if names]
+    lines += [] if dry_run else ["No job may be under way when the fleet stops for that."]
+    unchanged = "A start on this file changes nothing that needs an idle fleet. The fleet's versions stay."
+    show(said, "\n".join(lines) if said.differs else unchanged, as_json)
 
 
 def _in_words(done: OrbitsChanged, *, is_dry_run: bool) -> str:

@@ -10,6 +10,7 @@ from msgspec.structs import asdict, replace
 
 from overfly.client.connection import AnyPath, Confirming, decoded, query_string, segment_of
 from overfly.client.jobs import JobCalls
+from overfly.imaging.named_files import named_files
 from overfly.model.almanac import OrbitsChanged
 from overfly.model.backup import BackupTaken, SavedJob, Snapshot
 from overfly.model.cloud_forecast import ForecastStatus
@@ -17,7 +18,6 @@ from overfly.model.decoding import read_text
 from overfly.model.errors import (
     InputError,
 )
-from overfly.model.file_description import file_checksums
 from overfly.model.fleet import Place
 from overfly.model.incident import Incidents
 from overfly.model.new_orbits import FleetVersions, NewOrbits
@@ -117,7 +117,7 @@ class OperatorCalls(JobCalls):
                 places=dict(places),
                 may_wait=may_wait,
                 give_up=tuple(give_up),
-                checksums=file_checksums(load_fleet(Path(file))),
+                checksums=named_files(load_fleet(Path(file))),
             )
         )
 

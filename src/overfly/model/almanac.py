@@ -73,7 +73,7 @@ class FleetVersion(Extensible, frozen=True, dict=True):
     given_up: tuple[str, ...] = ()
     """The leaving nodes whose data an operator has given up. This too is filled in later, for ground control alone."""
     is_carried_over: bool = False
-    """Whether it has the orbits from before a stop, which satellites know untold: see `carry_over.py`."""
+    """Whether it has orbits from under an earlier fleet file, which satellites know untold: see `kept_orbits.py`."""
     revives: int | None = None
     """If it takes a move back, the version whose passes its satellites get again."""
 

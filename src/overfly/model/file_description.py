@@ -1,48 +1,29 @@
 """What a fleet file says, in a form by which a later file can be compared with it. Hosts work that out."""
 
-import hashlib
-from collections.abc import Iterator
-from pathlib import Path
-
 from overfly.model.codec import Extensible
-from overfly.model.fleet import Fleet
 
 WorldDescription = dict[str, str]
 """Each value that defines a world, as text, under its dotted key. A list, such as the satellites, has a checksum."""
 
 CHECKSUM = "sha256:"
+SIDECARS = "overfly.imagery, as its sidecars describe it"
+OF_NAMED_FILES = "overfly.imagery", SIDECARS, "weather.grib"
+"""The keys whose values come from the files that a fleet file names."""
+HOW_TO_STATE = (
+    "`overfly cluster update BUNDLES --fleet FILE`, or for `overfly up` "
+    "`overfly fleet change FILE --at-next-start --data DIR`"
+)
 BY_FILE = "(fleet file)"
 """Who has made a change that came with a start, and not with a call."""
 
 
 class FileDescription(Extensible, frozen=True):
     world: WorldDescription
-    """What only a stop can change."""
+    """What can change only while the fleet is idle, and on an operator's word."""
     tuning: dict[str, str] = {}
     """All other values, in the same form."""
-
-
-def file_checksums(fleet: Fleet) -> WorldDescription:
-    """Return the part of the world that the fleet's scenes and its weather file make up. This reads them whole."""
-    checksums = {}
-    if fleet.scenes:
-        checksums["overfly.imagery"] = CHECKSUM + " ".join(_scene_checksums(fleet))
-    if fleet.weather and fleet.weather.grib:
-        checksums["weather.grib"] = CHECKSUM + _checksum(Path(fleet.weather.grib))
-    return checksums
-
-
-def _scene_checksums(fleet: Fleet) -> Iterator[str]:
-    """Yield each scene's checksum. If there are several, yield their names too, which may hold their dates."""
-    for scene in map(Path, fleet.scenes):
-        yield _checksum(scene)
-        if len(fleet.scenes) > 1:
-            yield scene.stem
-
-
-def _checksum(path: Path) -> str:
-    with path.open("rb") as file:
-        return hashlib.file_digest(file, "sha256").hexdigest()
+    stated_s: float = 0
+    """The Unix time at which an operator said that the fleet is to run on this file. It is 0 for the fleet's first."""
 
 
 def difference(earlier: WorldDescription, now: WorldDescription, most: int = 3) -> str | None:

@@ -9,7 +9,7 @@ from overfly.model.almanac import FleetVersion, Manoeuvre
 from overfly.model.codec import Extensible
 from overfly.model.errors import InputError
 from overfly.model.fields import Table, Text
-from overfly.model.file_description import WorldDescription
+from overfly.model.file_description import HOW_TO_STATE, OF_NAMED_FILES, WorldDescription
 from overfly.model.fleet import Fleet, Settings
 from overfly.model.fleet_file import fitting_piece_mb
 from overfly.model.roster import RosterChange
@@ -40,7 +40,7 @@ class NewOrbits(Table, frozen=True, omit_defaults=True):
     give_up: tuple[Text, ...] = ()
     """Leaving nodes that are lost for good. They retire without being drained, and whatever only they hold is lost."""
     checksums: dict[str, str] = {}
-    """Those of the scenes and the weather file that `fleet` names. Any that is given must be the running fleet's."""
+    """Those of the scenes and the weather file that `fleet` names, as `Client.change_fleet` works them out."""
 
 
 class ListedVersion(Extensible, frozen=True):
@@ -77,16 +77,22 @@ def require_same_rules(new: Fleet, running: Fleet, place: str) -> None:
     ours, theirs = _besides_nodes(running.first), _besides_nodes(new)
     if key := next((key for key in ours if ours[key] != theirs[key]), None):
         raise InputError(
-            f"{place}: `{key}` differs, but cannot change while a fleet runs; leave it as it was"
+            f"{place}: `{key}` differs, but cannot change while a fleet runs; leave it as it was, or make the "
+            f"change at the next start, with {HOW_TO_STATE}"
         )
 
 
 def require_same_files(checksums: WorldDescription, running: WorldDescription, place: str) -> None:
-    """Raise `InputError` if a fleet file with these `file_checksums` names other files than the `running` one."""
-    if key := next((key for key in checksums if checksums[key] != running.get(key)), None):
+    """Raise `InputError` unless the `checksums` of a fleet file's scenes and weather are those of the `running` one."""
+    for key in (key for key in OF_NAMED_FILES if checksums.get(key) != running.get(key)):
+        if key not in checksums:
+            raise InputError(
+                f"{place}: `checksums` lacks `{key}`, so the file cannot be compared with the fleet's; hand it in "
+                "with `overfly fleet change` or `Client.change_fleet`, which send them"
+            )
         raise InputError(
-            f"{place}: `{key}` names other data than the fleet has, which cannot change while it runs; "
-            "name the files that it was started with"
+            f"{place}: `{key}` names other data than the fleet has, which cannot change while it runs; name the "
+            f"files that it was started with, or make the change at the next start, with {HOW_TO_STATE}"
         )
 
 

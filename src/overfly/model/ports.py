@@ -16,8 +16,8 @@ from overfly.model.cloud_forecast import CloudForecast
 from overfly.model.codec import Extensible, Message
 from overfly.model.contact import Contact
 from overfly.model.errors import OverflyError
-from overfly.model.file_description import FileDescription, WorldDescription
-from overfly.model.fleet import OpCost
+from overfly.model.file_description import FileDescription
+from overfly.model.fleet import Fleet, OpCost
 from overfly.model.future import Future
 from overfly.model.plan import Output, PlanRequest, Proposal, Reservations
 from overfly.model.timeouts import TURN_WALL_S
@@ -622,9 +622,8 @@ class SiteHost(StationHost, Protocol):
     def fleet_file(self) -> FileDescription | None:
         """The file that the host was started with. A run has none, since it is never started again."""
 
-    @property
-    def unrecorded_world(self) -> WorldDescription:
-        """The world that the host ran in before the records kept one. It is empty if the host knows of none."""
+    def upgraded_versions(self, records: Mapping[str, bytes], fleet: Fleet) -> Mapping[str, bytes]:
+        """Return the records of the fleet's versions in this release's form, whichever release wrote them."""
 
     @property
     def shards(self) -> ShardProcesses: ...

@@ -52,7 +52,7 @@ class RosterChange(Extensible, frozen=True):
     places: dict[str, Place] = {}
     """Where the joining nodes listen, for the hosts whose bundles are older than they are."""
     first_fittings: tuple[Fitting, ...] = ()
-    """What the first fleet file gave the refitted nodes. If a stop has changed that since, the later file holds."""
+    """What the first fleet file gave the refitted nodes. A later file that gives them anything else ends the refit."""
 
     @classmethod
     def listing(cls, fleet: Fleet, places: Mapping[str, Place] = {}) -> "RosterChange":
@@ -74,7 +74,7 @@ class RosterChange(Extensible, frozen=True):
         return tuple(sorted(self.hardware.keys() - set(self.joining)))
 
     def outdated_by(self, in_file: Mapping[str, Keys]) -> set[str]:
-        """Return the refitted nodes to which a stop has since given other hardware."""
+        """Return the refitted nodes to which a later first file has given other hardware."""
         fittings = ((node, one.keys) for one in self.first_fittings for node in one.nodes)
         return {node for node, keys in fittings if not keys.items() <= in_file[node].items()}
 
@@ -98,7 +98,7 @@ def grown(first: Fleet, steps: Sequence[RosterStep], at_s: float | None = None) 
     )
     joined, leaving, retired = dict[str, float](), dict[str, float](), dict[str, float]()
     fitted, places = dict[str, Keys](), dict[str, Place]()
-    # A stop that has ended one refit of a node has ended all before it too.
+    # A file that has ended one refit of a node has ended all before it too.
     ended = {node: count for count, step in enumerate(steps) for node in step.change.outdated_by(hardware)}
     for count, (change, orbits, from_s, settled_s) in enumerate(steps):
         satellites += (replace(one, title=change.satellites[one.name]) for one in orbits)
@@ -128,34 +128,24 @@ def grown(first: Fleet, steps: Sequence[RosterStep], at_s: float | None = None) 
     )
 
 
-def restatement(
-    changes: Iterable[RosterChange], running: Fleet, retired: Iterable[str], *, is_after_stop: bool
+def change_to_first(
+    running: Fleet, refitted: set[str], retired: Iterable[str], *, is_whole: bool
 ) -> RosterChange | None:
-    """Return a change that ties the latest hardware, which `running` has, to the file that the fleet runs on.
+    """Return the change with which a roster takes up the file that has become its first version.
 
-    It has the nodes whose latest refit was made for another file, or does not say for which. Without it, the next stop
-    could bring that refit back. After a stop it gives all nodes the file's hardware.
-
-    The nodes that had `retired` under an earlier file leave again, unless the fleet cannot do without them.
-    So do the nodes that had joined, if a stop's file leaves them out.
+    The nodes that had `retired` under an earlier file leave again, unless the fleet cannot do without them. If the
+    file `is_whole`, so do the nodes that have joined, and those that have ever been `refitted` get its hardware.
     """
-    in_file, latest, loose = hardware_of(running.first), hardware_of(running), set[str]()
-    for change in changes:
-        tied = {node for one in change.first_fittings for node in one.nodes} - change.outdated_by(in_file)
-        loose = (loose | change.hardware.keys()) - tied
-    if is_after_stop:
-        loose |= {node for node, keys in in_file.items() if keys != latest[node]}
-        latest = in_file
+    in_file = hardware_of(running.first)
     staying = in_file.keys() - running.leaving.keys()
     leaving = staying.intersection(retired).difference(running.sites)
     if leaving >= (satellites := {node for node in staying if not running.is_station(node)}):
         leaving -= satellites
-    if is_after_stop:
+    if is_whole:
         leaving |= running.joined.keys() - running.leaving.keys()
-    nodes = (loose & staying) - leaving
-    fittings, first = (_grouped({node: of[node] for node in nodes}) for of in (latest, in_file))
-    change = RosterChange(leaving=tuple(sorted(leaving)), fittings=fittings, first_fittings=first)
-    return change if nodes or leaving else None
+    fittings = _grouped({node: in_file[node] for node in (refitted & staying) - leaving if is_whole})
+    change = RosterChange(leaving=tuple(sorted(leaving)), fittings=fittings, first_fittings=fittings)
+    return change if fittings or leaving else None
 
 
 def without_leavers(roster: Fleet) -> Fleet:

@@ -14,7 +14,7 @@ from msgspec import Struct
 from overfly.model.almanac import FleetVersion
 from overfly.model.codec import Extensible
 from overfly.model.errors import InputError, OverflyError
-from overfly.model.file_description import FileDescription, WorldDescription
+from overfly.model.file_description import FileDescription
 from overfly.model.fleet import Fleet, Place
 from overfly.model.variation import EXACT, Variation
 from overfly.runs.events import EventLog
@@ -178,8 +178,7 @@ class Deployment(Struct, frozen=True):
     places: Mapping[str, Place] | None = None
     """In a cluster, where the cluster file has the nodes that join."""
     fleet_file: FileDescription | None = None
-    unrecorded_world: WorldDescription = {}
-    """These two are as in `SiteHost`."""
+    """As in `SiteHost`."""
 
     def __post_init__(self) -> None:
         for node, host in () if self.tls else self.layout.hosts.items():
@@ -234,8 +233,8 @@ def lay_out_locally(fleet: Fleet, held: ExitStack, earlier: Layout | None = None
     wanted = [(name, service) for name in fleet.names for service in services_of(fleet, name)]
     if earlier is not None:
         for name, service in wanted:
-            port = earlier.ports[name][service]
-            if is_ours(port // _BLOCK) and _hold(port, service, held, again=True):
+            port = earlier.ports.get(name, {}).get(service)
+            if port and is_ours(port // _BLOCK) and _hold(port, service, held, again=True):
                 ports[name][service] = port
     for name, service in wanted:
         if service not in ports[name]:

@@ -16,12 +16,12 @@ from collections.abc import Iterator
 import msgspec
 from msgspec import Struct
 
-from overfly.model.file_description import CHECKSUM, FileDescription, WorldDescription, file_checksums
+from overfly.imaging.named_files import named_files
+from overfly.model.file_description import CHECKSUM, FileDescription, WorldDescription
 from overfly.model.fleet import Fleet
 
 _FREE_TO_CHANGE = ("name", "policy", "settings", "scenes")
 _LIMITS = (".time_limit_s", ".memory_limit_mb", ".size_limit", "weather.repeats", "weather.clear_elsewhere")
-SIDECARS = "overfly.imagery, as its sidecars describe it"
 
 
 def describe_world(fleet: Fleet) -> WorldDescription:
@@ -38,20 +38,15 @@ def describe_world(fleet: Fleet) -> WorldDescription:
     world = {key: text for key, text in _flatten(given | in_force) if not key.endswith(_LIMITS)}
     if settings.first_ipn is not None:
         world["overfly.first_ipn"] = str(settings.first_ipn)
-    world |= file_checksums(fleet)
-    if fleet.scenes:
-        from overfly.imaging.imagery import sidecar_checksum  # loads GDAL, which other fleets can do without
-
-        world[SIDECARS] = CHECKSUM + sidecar_checksum(fleet.scenes)
-    return world
+    return world | named_files(fleet)
 
 
-def describe_file(fleet: Fleet, world: WorldDescription) -> FileDescription:
+def describe_file(fleet: Fleet, world: WorldDescription, stated_s: float = 0) -> FileDescription:
     """Return all that the file of `fleet` says, given its `world`."""
     given = _not_at_default(fleet)
     given.pop("scenes", None)
     given["overfly"] = given.pop("settings", {})
-    return FileDescription(world, {key: text for key, text in _flatten(given) if key not in world})
+    return FileDescription(world, {key: text for key, text in _flatten(given) if key not in world}, stated_s)
 
 
 def _flatten(table: dict[str, object], prefix: str = "") -> Iterator[tuple[str, str]]:

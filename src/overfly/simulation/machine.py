@@ -15,7 +15,8 @@ from overfly.ground.station import StationCore
 from overfly.model.almanac import Almanac
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
-from overfly.model.file_description import FileDescription, WorldDescription
+from overfly.model.file_description import FileDescription
+from overfly.model.fleet import Fleet
 from overfly.model.overruns import OverrunReports, tolerance_s
 from overfly.model.ports import (
     STALE_S,
@@ -78,7 +79,6 @@ class Machine:
     uncancel: Callable[[Contact], None]
     true_orbits: Almanac
     fleet_file: FileDescription | None = None
-    unrecorded_world: WorldDescription = {}
     publisher = SimulatedPublisher()
     _take: Callable[[str, bytes], None]
     costs: Costs | None = None
@@ -122,6 +122,9 @@ class Machine:
     def maker_keys(self) -> MakerKeys:
         """Outputs are signed as on real hosts, with keys that are the same in every run."""
         return Warrantor(self.sealing_key, None).keys_for(self.name)
+
+    def upgraded_versions(self, records: Mapping[str, bytes], fleet: Fleet) -> Mapping[str, bytes]:
+        return records
 
     def now(self) -> float:
         return self._timeline.now_s

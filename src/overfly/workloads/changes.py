@@ -8,12 +8,12 @@ import tomli_w
 from msgspec import Struct, field
 from msgspec.structs import asdict, replace
 
+from overfly.imaging.named_files import named_files
 from overfly.model.almanac import Almanac, FleetVersion
 from overfly.model.decoding import decode_toml, read_text
 from overfly.model.element_file import omm_json
 from overfly.model.errors import InputError
 from overfly.model.fields import Text, convert
-from overfly.model.file_description import file_checksums
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
 from overfly.model.new_orbits import require_same_files, require_same_rules
@@ -58,9 +58,9 @@ def read_changes(path: Path | None, fleet: Fleet) -> list[FleetChange]:
 
 def changes_to_play(path: Path | None, fleet: Fleet) -> list[FleetChange]:
     """As `read_changes`, for a run that is yet to be made. Its scenes and its weather file cannot change."""
-    checksums = file_checksums(fleet) if (changes := read_changes(path, fleet)) else {}
+    checksums = named_files(fleet) if (changes := read_changes(path, fleet)) else {}
     for change in changes:
-        require_same_files(file_checksums(load_fleet(change.fleet_path)), checksums, str(change.fleet_path))
+        require_same_files(named_files(load_fleet(change.fleet_path)), checksums, str(change.fleet_path))
     return changes
 
 

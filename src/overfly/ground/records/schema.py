@@ -20,8 +20,8 @@
     digest/N     what segment N must be: see `archive.py`.
     taken-in/SITE the latest era in which that site's products were given records: see `strays.py`.
     fleet/BASIS/N version N of the fleet: see `sequencer/versions.py`.
-    fleet/file   what the last leader's fleet file said: see `sequencer/stops.py`.
     store-mark   the latest mark of the fleet's folder in the object store: see `products/tenancy.py`.
+    fleet/file   the fleet file that the fleet runs on: see `fleet/file_record.py`.
     pause        why admission is paused, while it is.
     backed-up    the mission time that the latest backup shows.
     trail/...    the audit trail: see `model/trail.py`.

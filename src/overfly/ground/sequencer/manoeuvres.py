@@ -14,9 +14,9 @@ from collections.abc import Iterable, Iterator, Mapping
 from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
+from overfly.ground.fleet.updates import Outlook
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.preparation import Preparation
-from overfly.ground.sequencer.updates import Outlook
 from overfly.model.almanac import FleetVersion
 from overfly.model.contact import Contact
 from overfly.model.fleet import Elements, Fleet

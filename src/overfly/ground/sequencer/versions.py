@@ -1,7 +1,7 @@
 """Commits new versions of the fleet, and has the planners, the shards and all nodes follow them.
 
 A version is in the records before anything else hears of it, and only how it is settled is filled in later.
-`updates.py` has the rules by which updates become versions.
+`fleet/updates.py` has the rules by which updates become versions.
 
 The ledger and the planners are laid out for one roster. So a leader that has committed other nodes or hardware ends its
 term, and stands again at once. The next term is built for the new roster, from the records, as after any handover.
@@ -18,6 +18,15 @@ from msgspec.structs import replace
 from overfly.contacts.mending import NOTICE_S
 from overfly.ground.estimation.orbit_losses import OrbitReview
 from overfly.ground.estimation.outages import Outages
+from overfly.ground.fleet.file_record import Start, start_on, unstated_change
+from overfly.ground.fleet.updates import Outlook, Update
+from overfly.ground.fleet.version_records import (
+    act_of,
+    first_orbits_entry,
+    outlook_in,
+    read_fleet_records,
+    writes_for,
+)
 from overfly.ground.network.messages import ChangeOrbits
 from overfly.ground.records.writer import FencedWriter
 from overfly.ground.sequencer import manoeuvres
@@ -27,13 +36,11 @@ from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.live_jobs import SavedJob
 from overfly.ground.sequencer.mutex import Mutex
 from overfly.ground.sequencer.preparation import STILL_MENDING, Preparation
-from overfly.ground.sequencer.stops import Start, start_after
-from overfly.ground.sequencer.updates import Outlook, Update
-from overfly.ground.sequencer.version_records import act_of, first_orbits_entry, read_with_ended, writes_for
 from overfly.ground.sequencer.vitals import Vitals
 from overfly.ground.stream.changes import FleetChanged
-from overfly.model.almanac import Almanac, FleetVersion, OrbitsChanged
+from overfly.model.almanac import FIRST_VERSION, Almanac, FleetVersion, OrbitsChanged
 from overfly.model.errors import InputError, Unavailable
+from overfly.model.file_description import HOW_TO_STATE
 from overfly.model.job import Answer
 from overfly.model.plan import Plan
 from overfly.model.ports import SiteHost, next_turn, sleep
@@ -71,7 +78,7 @@ class Versions:
         self._filed: Mapping[str, int] = {}
         self._ended: list[str] = []
         self._ledger = ledger
-        self._first_orbits: dict[str, bytes] = {}
+        self._unwritten: dict[str, bytes] = {}
         self._start = Start()
         self._timers_s: set[float] = set()
         self._preparation = Preparation(host, state, jobs)
@@ -103,11 +110,20 @@ class Versions:
         return 86_400 * max(ages_days(fleet, now_s).values(), default=0), len(out_of_orbit(fleet, now_s))
 
     async def recover(self) -> None:
-        host = self._host
-        is_same = host.fleet_file is not None and host.fleet_file.world == host.unrecorded_world
-        found = await read_with_ended(host.records, self._state.fleet, host.now(), has_served_before=is_same)
-        (_, almanac, self._waiting, self._filed), self._ended, self._first_orbits, retired, last = found
-        self._start = start_after(last, host, retired)
+        host, fleet = self._host, self._state.fleet
+        stored = await read_fleet_records(host.records)
+        if changed := unstated_change(stored, host.fleet_file):
+            reason = (
+                f"this site's fleet file is not the one that the fleet runs on ({changed}); start it with that one, "
+                f"or make the change with {HOW_TO_STATE}"
+            )
+            host.log("failure", kind="fleet_changed", about=[], jobs=[], reason=reason)
+            raise Unavailable(reason)
+        self._start = start_on(host.upgraded_versions(stored, fleet), fleet, host.fleet_file, host.now())
+        records = self._start.records
+        self._unwritten = {key: value for key, value in records.items() if value != stored.get(key)}
+        self._ended = [key for key in stored if key not in records]
+        _, almanac, self._waiting, self._filed = outlook_in(records, fleet)
         versions = almanac.versions
         if self._needs_new_term(almanac):
             self._state.term.resign()
@@ -134,23 +150,23 @@ class Versions:
         self._publish_at(self._outlook.due_s)
         self._state.term.spawn(self._settle_all)
         self._state.term.spawn(self._watch_moves)
-        if self._ended or self._tied_to_file():
-            self._state.term.spawn(self._tie_to_file)
+        if self._ended or self._on_file():
+            self._state.term.spawn(self._take_up_file)
 
-    def _tied_to_file(self) -> Outlook | None:
-        """Return what to commit, if the records lack something by which the next stop's file is compared with this."""
-        outlook, now_s = self._outlook, self._state.now_s
-        restated = outlook.restated(self._start, now_s, math.ceil(now_s + self._host.publisher.notice_s))
-        is_lacking = self._start.put or (outlook.almanac.versions and not self._first_orbits)
-        return restated if is_lacking or restated is not outlook else None
+    def _on_file(self) -> Outlook | None:
+        """Return what to commit, if the records have yet to take up the file of this start."""
+        outlook, start, now_s = self._outlook, self._start, self._state.now_s
+        soonest_s = math.ceil(now_s + self._host.publisher.notice_s)
+        after = outlook.on_file(start.retired, now_s, soonest_s, is_change=start.is_change)
+        return after if self._unwritten or after is not outlook else None
 
-    async def _tie_to_file(self) -> None:
-        """No operator's change comes before this, and the ended versions go only once all of theirs is carried over."""
+    async def _take_up_file(self) -> None:
+        """No operator's change comes before this, and the ended versions go only once their orbits are kept."""
         state = self._state
         async with self.mutex.held():
-            while state.term.is_open and (outlook := self._tied_to_file()):
+            while state.term.is_open and (outlook := self._on_file()):
                 try:
-                    await self._commit_when_mended(outlook, self._start.put, self._start.acts)
+                    await self._commit_when_mended(outlook, self._unwritten, self._start.acts)
                     break
                 except Unavailable:
                     await sleep(self._host, state.wall(RECORDS_WALL_S))
@@ -299,12 +315,11 @@ class Versions:
         changed = [one for one in after.versions if one.number > known or one.number in settled]
         after = after.pruned()
         put, delete = writes_for(self._outlook, outlook._replace(almanac=after))
-        is_first_due = after.latest > known or (after.versions and not self._first_orbits)
-        first = first_orbits_entry(outlook) if is_first_due else self._first_orbits
-        put |= first if first != self._first_orbits else {}
+        if after.roster_number > known or known == FIRST_VERSION < after.latest:
+            put |= first_orbits_entry(outlook)
         await self._writer.change_settings([*acts, *map(act_of, after.after(known))], also | put, delete)
         self._log(changed)
-        self._waiting, self._filed, self._first_orbits = outlook.waiting, outlook.filed, first
+        self._waiting, self._filed = outlook.waiting, outlook.filed
         self._publish_at(outlook.due_s)
         if self._needs_new_term(after):
             self._state.term.renew()

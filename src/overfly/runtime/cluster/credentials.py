@@ -23,6 +23,7 @@ import re
 import secrets
 import shutil
 import tempfile
+import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from datetime import UTC, datetime
@@ -45,10 +46,10 @@ from overfly.model.file_description import WorldDescription, difference
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.runtime.cluster.file import Cluster, Host, JoinedHost, check_cluster, cluster_text, read_cluster
-from overfly.runtime.cluster.ipn_numbers import has_numbering, note_joined, note_numbering
 from overfly.runtime.cluster.placement import place_again
 from overfly.runtime.durable import replacing_files, write_durably
 from overfly.runtime.etcd.owner import Owner
+from overfly.runtime.ipn_numbers import has_numbering, note_joined, note_numbering
 from overfly.runtime.migrations.descriptions import founding_fleet, id_of_unnamed_cluster, upgraded_world
 from overfly.runtime.same_world import describe_world
 from overfly.security.tokens import new_token
@@ -195,8 +196,10 @@ def update(
     The world and the first token may change only while no job is under way. So `require_idle` is called before such a
     change, and may raise. It can learn nothing of a cluster that is stopped, so the earlier bundles are kept, with
     which jobs can end.
+
+    The bundles note that the operator has stated their fleet file: see `ground/fleet/file_record.py`.
     """
-    fleet_path = fleet_path or folder / FLEET
+    is_named, fleet_path = fleet_path is not None, fleet_path or folder / FLEET
     cluster, old, fleet = read_cluster(folder / CLUSTER), load_fleet(folder / FLEET), load_fleet(fleet_path)
     bundle = HostBundle(folder, cluster, old)
     epoch, sites = bundle.founded_with()
@@ -224,9 +227,11 @@ def update(
         cluster = replace(cluster, hosts=(*cluster.hosts, *hosts), joined=())
     cluster = replace(cluster, hosts=place_again(fleet, cluster.hosts, old), id=bundle.id)
     token = bundle.token
-    if _is_new_token(folder, token) or difference(
-        upgraded_world(world, new := _world(fleet, cluster)) | clock, new
-    ):
+    is_other_world = difference(upgraded_world(world, new := _world(fleet, cluster)) | clock, new)
+    if is_named or is_other_world:
+        stated_s = max(time.time(), cluster.stated_s + 1)
+        cluster = replace(cluster, fleet_stated=datetime.fromtimestamp(stated_s, UTC))
+    if _is_new_token(folder, token) or is_other_world:
         _require_issuable(folder, fleet, cluster)
         require_idle()
         _keep_earlier(folder)

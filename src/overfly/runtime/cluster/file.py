@@ -56,6 +56,7 @@ class _ClusterFile(Table, frozen=True):
     id: Text | None = None
     planners: Annotated[tuple[Text, ...], Meta(max_length=1000, description="a list of host names")] = ()
     joined: Annotated[tuple[JoinedHost, ...], Meta(max_length=10_000)] = ()
+    fleet_stated: ZonedTime | None = None
 
 
 class Cluster(Struct, frozen=True):
@@ -71,6 +72,12 @@ class Cluster(Struct, frozen=True):
     planners: tuple[str, ...] = ()
     """The names of the hosts that only plan."""
     joined: tuple[JoinedHost, ...] = ()
+    fleet_stated: datetime | None = None
+    """When `overfly cluster update` was last given a fleet file. The records take no other file without a later one."""
+
+    @property
+    def stated_s(self) -> float:
+        return self.fleet_stated.timestamp() if self.fleet_stated else 0
 
     def mission_s(self, unix_s: float) -> float:
         """Return the mission time at a Unix time. It is negative before the start."""
@@ -105,7 +112,16 @@ def read_cluster(path: Path) -> Cluster:
     if not path.exists():
         raise InputError(f"{path}: is missing; `overfly cluster init` writes it")
     file = convert(read_toml(path), _ClusterFile, str(path))
-    return Cluster(file.speed, file.starts, file.host, file.restored, file.id, file.planners, file.joined)
+    return Cluster(
+        file.speed,
+        file.starts,
+        file.host,
+        file.restored,
+        file.id,
+        file.planners,
+        file.joined,
+        file.fleet_stated,
+    )
 
 
 def cluster_text(cluster: Cluster) -> str:
@@ -117,6 +133,8 @@ def cluster_text(cluster: Cluster) -> str:
     ]
     if cluster.restored is not None:
         lines.append(f"restored = {cluster.restored.isoformat()}")
+    if cluster.fleet_stated is not None:
+        lines.append(f"fleet_stated = {cluster.fleet_stated.isoformat()}")
     if cluster.id is not None:
         lines.append(f"id = {json.dumps(cluster.id)}")
     if cluster.planners:

@@ -7,12 +7,13 @@
 - Mission time is read from the wall clock. If the wall clock steps back, mission time stops until the wall clock
   catches up.
 - One host cannot slow the clock for the other hosts, so a node that falls behind the clock only reports an overrun.
-- Job plans depend on the fleet's contact plan, so its world may change only while no job is under way.
+- Job plans depend on the fleet's contact plan, so its world may change only while no job is under way, and only on an
+  operator's word: see `ground/fleet/file_record.py`.
 """
 
 import asyncio
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import ExitStack, suppress
 from datetime import datetime
 from pathlib import Path
@@ -22,11 +23,12 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from overfly.aio.duties import start_duty
-from overfly.contacts.notices import COMMITTED, NoticeFile, take_restored
+from overfly.contacts.notices import COMMITTED, NoticeFile, install_for_other_file, take_restored
+from overfly.ground.fleet.file_record import unstated_change
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
 from overfly.model.fields import suggestion
-from overfly.model.file_description import WorldDescription, difference
+from overfly.model.file_description import FileDescription, WorldDescription, difference
 from overfly.model.own_files import refuse_taken
 from overfly.model.timeouts import SAMPLE_WALL_S, SILENT_WALL_S
 from overfly.processes.parallel import usable_cores
@@ -53,6 +55,7 @@ from overfly.runtime.migrations.folders import FORMAT_FILE, check_format, mark_f
 from overfly.runtime.migrations.keys import maker_keys
 from overfly.runtime.node.database import DATABASE
 from overfly.runtime.node.site_folder import adopt_site, check_site, name_site
+from overfly.runtime.recorded_fleet import newest_records
 from overfly.runtime.same_world import describe_file, describe_world
 from overfly.runtime.shipping.stock import drop_tables
 from overfly.runtime.stats import Stat
@@ -98,8 +101,6 @@ class Status(Struct, frozen=True):
     """The cluster's `speed` and `starts`."""
     ground_key: str = ""
     """The public key by which the nodes verified pieces. It changes with the first token."""
-    unrecorded_world: WorldDescription = {}
-    """The world that the host last ran in with a release that kept none in the job records, if it ever did."""
 
 
 def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callable[[Status], None]) -> None:
@@ -117,9 +118,12 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
             raise of_no_cluster(data)
         start_s = max(left.mission_s if left else 0.0, bundle.cluster.mission_s(time.time()))
         _refuse_sites_left_behind(bundle, folders)
+        file = describe_file(bundle.fleet, world := describe_world(bundle.fleet), bundle.cluster.stated_s)
         sites = set(names) & set(bundle.fleet.sites)
         for site in sites:
             check_site(folders.node(site), bundle.owner)
+        if is_other_file := left is not None and left.world != world:
+            _require_stated(bundle, file, map(folders.node, sites))
         for site in sites:
             if (data / STATUS).exists() or folders.node(site).exists() or bundle.has_started(site):
                 bundle.note_start(site)
@@ -130,8 +134,7 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
         deployment = replace(
             _deploy(bundle, folders, names),
             variation=read_variation(options.faults_path),
-            fleet_file=describe_file(bundle.fleet, world := describe_world(bundle.fleet)),
-            unrecorded_world=left.unrecorded_world if left else {},
+            fleet_file=file,
         )
         for name in names:
             maker_keys(deployment, name)  # Otherwise its node would fail at every start.
@@ -139,14 +142,23 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
         take_restored(
             NoticeFile(bundle_folder / COMMITTED, bundle.fleet).read(), folders.contacts, bundle.fleet
         )
-        if left and left.world != world:
+        if is_other_file:
             drop_tables(folders.contacts)
+            install_for_other_file(folders.contacts, bundle.fleet, start_s)
         supervisor = Supervisor(deployment, names, bundle.cluster.speed, start_s)
         for site in set(left.busy if left else ()) & set(bundle.fleet.sites):
             supervisor.stats[site, Stat.JOBS] = 1
         injector = Injector(supervisor, faults, folders.open_events(f"_injector.{own.name}"))
         running = _HostRun(bundle, world, supervisor, data, folders.open_events(f"_host.{own.name}"))
         until_signalled(running.run(injector, options.keep_mb, on_ready))
+
+
+def _require_stated(bundle: HostBundle, file: FileDescription, sites: Iterable[Path]) -> None:
+    if changed := unstated_change(newest_records(sites), file):
+        raise InputError(
+            f"{bundle.folder}: its fleet file is not the one that the fleet runs on ({changed}); use the newest "
+            "bundle, or make the change with `overfly cluster update BUNDLES --fleet FILE` and copy all bundles"
+        )
 
 
 def _refuse_sites_left_behind(bundle: HostBundle, folders: Folders) -> None:
@@ -345,8 +357,7 @@ class _HostRun:
         now_s = supervisor.clock.now()
         crashes, restored = supervisor.crashes, self._bundle.cluster.restored
         described = self._world, self._bundle.fleet.sites, self._cluster, self._bundle.cluster.clock
-        kept = self._ground_key, supervisor.deployment.unrecorded_world
-        return Status(now_s, len(names), down, serving, busy, crashes, restored, *described, *kept)
+        return Status(now_s, len(names), down, serving, busy, crashes, restored, *described, self._ground_key)
 
     async def _log_usage(self) -> None:
         """Log a `usage` event at intervals, with the host's peak memory and its CPU time since the previous event.

@@ -4,7 +4,7 @@
   from there. While that cannot be written, the times that the nodes publish stand in for it.
 - The fleet is initialised once. If its first start is interrupted, it has accepted no job yet, so the next start begins
   afresh.
-- Every start must be in the world of the first. `same_world.py` says what may change.
+- A start must be in the world of the last, unless an operator has stated another file: see `next_start.py`.
 - A first start takes no name that is in use in the folder, and a fleet file of the user's there is never written over.
 - The few files that a start needs have spare copies, so damage to any one of them does not keep the fleet down.
 """
@@ -12,22 +12,25 @@
 import asyncio
 import fcntl
 import secrets
+import shlex
 import shutil
 import statistics
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Iterable
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
+from overfly.contacts.notices import install_for_other_file
+from overfly.imaging.imager import check_ops
 from overfly.model import codec
 from overfly.model.decoding import UNDECODABLE
 from overfly.model.endpoints import ENDPOINTS, Endpoints
 from overfly.model.errors import InputError
-from overfly.model.file_description import WorldDescription, difference
+from overfly.model.file_description import FileDescription, WorldDescription
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet, plan_copy, with_files_copied
 from overfly.model.own_files import refuse_taken
@@ -41,6 +44,8 @@ from overfly.runtime.durable import (
 )
 from overfly.runtime.host.rotation import rotate_for_ever
 from overfly.runtime.host.supervisor import Supervisor
+from overfly.runtime.ipn_numbers import note_joined, note_numbering
+from overfly.runtime.launch import next_start
 from overfly.runtime.launch.endorsing import signed_with
 from overfly.runtime.launch.local import claim, deploy_locally, renew_credentials, until_signalled
 from overfly.runtime.layout import ARCHIVE, Deployment, Folders, Layout, lay_out_locally
@@ -49,6 +54,7 @@ from overfly.runtime.migrations.folders import check_format, mark_format, take_o
 from overfly.runtime.node.operator_log import OPERATOR_LOG
 from overfly.runtime.overrun import FASTEST
 from overfly.runtime.same_world import describe_file, describe_world
+from overfly.runtime.shipping.stock import drop_tables
 from overfly.runtime.stats import NodeStats, Stat
 from overfly.security.tokens import new_token
 from overfly.security.trust import AUTHORITY, AUTHORITY_KEY
@@ -82,6 +88,13 @@ class _State(codec.Extensible, frozen=True):
     endorsed: frozenset[bytes] = frozenset()
     session_key: bytes = b""
     former_ports: frozenset[int] = frozenset()
+    stated_s: float = 0
+    """As in `FileDescription`."""
+
+
+class _Ports(msgspec.Struct, frozen=True):
+    layout: Layout
+    former_ports: frozenset[int] = frozenset()
 
 
 def up(
@@ -107,7 +120,9 @@ def up(
         # This file is rewritten constantly, so a kill often leaves it different from its spare. That needs no alarm.
         mend_from_spare(data / _RESUME)
         world = describe_world(fleet)
-        state = _earlier_state(data, world, fleet_path)
+        state, stated_s = _earlier_state(data, world), next_start.stated_s(data, world)
+        numbering = next_start.admit(_earlier(data, state), fleet, world, fleet_path) if state else None
+        file = describe_file(fleet, world, (stated_s or state.stated_s) if state else 0)
         if is_in_place:
             write_durably(data / _USERS_FLEET, b"")
         (data / ENDPOINTS).unlink(missing_ok=True)
@@ -135,7 +150,15 @@ def up(
                 restored_s=state.restored_s,
             )
             start_s = _resume_s(data, folders, fleet)
-            _save_state(data, deployment, world, state)
+            if state.world != world:
+                drop_tables(folders.contacts)
+                install_for_other_file(folders.contacts, fleet, start_s)
+            if numbering:
+                note_numbering(data, numbering)
+            _save_state(data, deployment, file, state)
+        if stated_s:
+            (data / next_start.NEXT_START).unlink()
+        note_joined(data, fleet, ())
         take_over(data, deployment, fleet.names)
         # The nodes read copies of the scenes and the weather, so what becomes of the user's files harms no job.
         if (data / _USERS_FLEET).exists():
@@ -146,7 +169,7 @@ def up(
                 copied = load_fleet(copy)
                 own = replace(fleet, scenes=copied.scenes, weather=copied.weather)
                 deployment = replace(deployment, fleet=own)
-        deployment = replace(deployment, has_desks=True, fleet_file=describe_file(fleet, world))
+        deployment = replace(deployment, has_desks=True, fleet_file=file)
         renew_credentials(deployment)
         supervisor = Supervisor(deployment, fleet.names, speed, start_s)
         supervisor.will_govern()
@@ -160,7 +183,34 @@ def up(
         def announce() -> None:
             on_ready(publish_endpoints(deployment, data, held))
 
-        until_signalled(_stay_up(supervisor, data, speed, announce, world, founding=state is None))
+        until_signalled(_stay_up(supervisor, data, speed, announce, file, founding=state is None))
+
+
+def change_at_next_start(
+    fleet_path: Path, data: Path, give_up: Collection[str] = (), *, is_dry_run: bool = False
+) -> next_start.NextStart:
+    """Let the next start in `data` be on a fleet file that a running fleet cannot take. It may run meanwhile."""
+    fleet, data = load_fleet(fleet_path), data.absolute()
+    world = describe_world(fleet)
+    if (state := _earlier_state(data, world)) is None:
+        raise InputError(
+            f"--data: `overfly up` has run no fleet in {data}; name its folder. For a cluster, run "
+            f"`overfly cluster update BUNDLES --fleet {shlex.quote(str(fleet_path))}`"
+        )
+    check_ops(fleet)
+    return next_start.state_file(
+        _earlier(data, state), fleet, world, fleet_path, give_up, is_dry_run=is_dry_run
+    )
+
+
+def ports_served(folders: Iterable[Path]) -> set[int]:
+    """Return the ports at which `overfly up` has served clients from any of these folders, which may be damaged."""
+    ports = set[int]()
+    for data in folders:
+        with suppress(OSError, *UNDECODABLE):
+            state = msgspec.json.decode((data / STATE).read_bytes(), type=_Ports)
+            ports |= state.former_ports | state.layout.api_ports
+    return ports
 
 
 def prepare_restored(
@@ -192,7 +242,7 @@ async def _stay_up(
     data: Path,
     speed: float,
     announce: Callable[[], None],
-    world: WorldDescription,
+    file: FileDescription,
     *,
     founding: bool,
 ) -> None:
@@ -213,7 +263,7 @@ async def _stay_up(
         async with supervisor.started(founding=founding) as tasks:
             tasks.create_task(rotate_for_ever(supervisor))
             if founding:
-                _save_state(data, deployment, world)
+                _save_state(data, deployment, file)
             keep_ahead()
             supervisor.run_clock()
             announced = warned = False
@@ -249,24 +299,23 @@ def publish_endpoints(deployment: Deployment, folder: Path, held: ExitStack) -> 
     return endpoints
 
 
-def _save_state(
-    data: Path, deployment: Deployment, world: WorldDescription, old: _State | None = None
-) -> None:
+def _save_state(data: Path, deployment: Deployment, file: FileDescription, old: _State | None = None) -> None:
     state = _State(
         deployment.layout,
         deployment.token,
-        world,
+        file.world,
         None,
         deployment.fleet_id,
         deployment.restored_s,
         deployment.endorsed,
         deployment.session_key,
         deployment.former_ports,
+        file.stated_s,
     )
     write_with_spare(data / STATE, msgspec.json.encode(replace(old or state, **codec.known_fields(state))))
 
 
-def _earlier_state(data: Path, world: WorldDescription, fleet_path: Path) -> _State | None:
+def _earlier_state(data: Path, world: WorldDescription) -> _State | None:
     if not (data / STATE).exists():
         # If mission time has passed here, starting afresh would erase the fleet's jobs.
         if read_if_there(data / _RESUME) not in (None, b"0", b"0.0"):
@@ -275,17 +324,16 @@ def _earlier_state(data: Path, world: WorldDescription, fleet_path: Path) -> _St
             )
         return None
     try:
-        state = codec.decode_json(upgraded_state((data / STATE).read_bytes(), data / _FLEET, world), _State)
+        return codec.decode_json(upgraded_state((data / STATE).read_bytes(), data / _FLEET, world), _State)
     except UNDECODABLE as error:
         raise InputError(
             f"{data / STATE}: is damaged ({error}); restore it and delete its spare, or name a new folder"
         ) from None
-    if changed := difference(state.world, world):
-        raise InputError(
-            f"{fleet_path}: is not the fleet that {data} was started with ({changed}); "
-            "change that back, or give --data a new folder"
-        )
-    return state
+
+
+def _earlier(data: Path, state: _State) -> next_start.Earlier:
+    file = FileDescription(state.world, stated_s=state.stated_s)
+    return next_start.Earlier(data, _folders(data), file, state.layout, data / _FLEET)
 
 
 def _refuse_foreign(data: Path, folders: Folders, fleet_path: Path, *, is_in_place: bool) -> None:

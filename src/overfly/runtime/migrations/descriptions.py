@@ -12,10 +12,10 @@ from typing import Any
 import msgspec
 
 from overfly.model.errors import InputError
-from overfly.model.file_description import WorldDescription
+from overfly.model.file_description import SIDECARS, WorldDescription
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
-from overfly.runtime.same_world import SIDECARS, describe_world
+from overfly.runtime.same_world import describe_world
 
 
 def upgraded_world(stored: WorldDescription | None, now: WorldDescription) -> WorldDescription:
@@ -35,7 +35,7 @@ def upgraded_status(status: bytes, now: WorldDescription, **unstated: object) ->
     """Return a host's `status.json`, with the `unstated` values where it has none. Its cluster may be "", for none."""
     old = {key: value for key, value in _decoded(status).items() if value is not None}
     world = upgraded_world(old.get("world"), now)
-    defaults = {"cluster": "", "restored": None, "unrecorded_world": world}
+    defaults = {"cluster": "", "restored": None}
     return msgspec.json.encode(defaults | unstated | old | {"world": world})
 
 

@@ -19,6 +19,7 @@ from overfly.ground.products.objects import owner_of
 from overfly.imaging.computer import OnBoardComputer
 from overfly.model.bundles import Bundle
 from overfly.model.contact import Contact
+from overfly.model.fleet import Fleet
 from overfly.model.inventory import Damaged
 from overfly.model.ports import (
     STALE_S,
@@ -39,6 +40,7 @@ from overfly.runtime.joiners import Addresses
 from overfly.runtime.layout import Deployment
 from overfly.runtime.migrations.disks import upgrade_disk
 from overfly.runtime.migrations.keys import maker_keys
+from overfly.runtime.migrations.versions import upgraded_versions
 from overfly.runtime.node.disk import SqliteDisk
 from overfly.runtime.node.disk_errors import end_if_disk_error, ending_for_disk_errors
 from overfly.runtime.node.gauge import FileGauge
@@ -269,7 +271,7 @@ class SiteProcessHost(StationProcessHost):
         super().__init__(deployment, name, contacts, steps)
         self.sealing_key = sealing_key(deployment.secret)
         self.publisher = NoticePublisher(self, contacts)
-        self.fleet_file, self.unrecorded_world = deployment.fleet_file, deployment.unrecorded_world
+        self.fleet_file = deployment.fleet_file
         self.network.on_contacts = Depot(Stock(contacts)).serve
         self.objects: ObjectStore | None = None
         if (store := deployment.fleet.settings.product_store) is not None:
@@ -278,6 +280,9 @@ class SiteProcessHost(StationProcessHost):
 
             owner = owner_of(deployment.fleet_id, deployment.restored_s)
             self.objects = S3ObjectStore(store, owner, place_of(deployment.folders.node(name)))
+
+    def upgraded_versions(self, records: Mapping[str, bytes], fleet: Fleet) -> Mapping[str, bytes]:
+        return upgraded_versions(records, fleet, self.now())
 
 
 def crash_on_loop_errors(crash: Callable[[BaseException], NoReturn]) -> None:

@@ -276,9 +276,9 @@ class NodeProcess:
             )
             start_duty(self._stand_in.run(core.membership.stand_in, addresses, is_cut))
         core.is_first_start = not self._stats[name, Stat.BEFORE_S]
-        if core.is_first_start and not on_ground:
+        if not on_ground:
             restored = NoticeFile(self._deployment.folders.contacts / RESTORED, self._fleet)
-            core.almanac_keeper.restored = restored.read().versions
+            core.almanac_keeper.installed = restored.read().versions
         core.start()
         if name in self._fleet.retired and name not in host.true_orbits.roster(self._fleet).leaving:
             core.almanac_keeper.serve_again()

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from overfly.contacts.notices import COMING, COMMITTED, Notice
 from overfly.contacts.plan import ContactPlan
-from overfly.model.almanac import Almanac, FleetVersion, basis_of
+from overfly.model.almanac import Almanac, FleetVersion
 from overfly.model.ports import Clock
 from overfly.model.timeouts import CALL_WALL_S
 from overfly.runtime.shipping.stock import Stock
@@ -31,5 +31,5 @@ class NoticePublisher:
     def _write(
         self, name: str, versions: Sequence[FleetVersion], led_s: float, blocks: Sequence[int]
     ) -> None:
-        order, basis = (led_s, self._clock.now()), basis_of(self._contacts.fleet)
-        self._stock.notice(name).write(Notice(order, tuple(versions), basis, tuple(blocks)))
+        notice = Notice.of(self._contacts.fleet, (led_s, self._clock.now()), versions, blocks)
+        self._stock.notice(name).write(notice)

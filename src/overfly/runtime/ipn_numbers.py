@@ -1,4 +1,4 @@
-"""Keeps a cluster's `Numbering` in the operator's bundle, where it outlasts the hosts and files that it came from."""
+"""Keeps a fleet's `Numbering` in the operator's bundle or the folder of `overfly up`, where it outlasts any file."""
 
 from collections.abc import Iterable
 from pathlib import Path
@@ -20,7 +20,7 @@ def has_numbering(folder: Path) -> bool:
 
 
 def note_joined(folder: Path, issued_for: Fleet, joined: Iterable[str]) -> Numbering | None:
-    """Note the nodes that may have joined the cluster, and return all numbers that it has given out, if any."""
+    """Note the nodes that may have joined the fleet, and return all numbers that it has given out, if any."""
     try:
         given = codec.decode_json((folder / _FILE).read_bytes(), Numbering)
     except FileNotFoundError:

@@ -10,16 +10,15 @@ bounded, however many updates come: beyond the first few in a day, updates *wait
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from overfly.ground.sequencer.stops import Start
 from overfly.model.almanac import PUBLISHED_S, Almanac, FleetVersion, Manoeuvre, digest_of_orbit
 from overfly.model.file_description import BY_FILE
 from overfly.model.fleet import Fleet
-from overfly.model.roster import restatement
+from overfly.model.roster import change_to_first
 from overfly.model.timeline import Segment, Timeline, pack, since, spliced, tidied
 from overfly.orbits.ephemeris import part_by
 
@@ -132,21 +131,21 @@ class Outlook(NamedTuple):
             version = self.almanac.next_version(self.fleet, replace(draft, number=version.number), now_s)
         return self._with(replace(version, is_carried_over=bool(waiting and waiting.is_carried_over)))
 
-    def restated(self, start: Start, now_s: float, soonest_s: float) -> "Outlook":
-        """Return the outlook with the orbits that are carried over, and then the `roster.restatement`, if any."""
+    def on_file(
+        self, retired: Iterable[str], now_s: float, soonest_s: float, *, is_change: bool
+    ) -> "Outlook":
+        """Return the outlook with the orbits kept from an earlier file, and then any `roster.change_to_first`."""
         if self.waiting and self.waiting.is_carried_over:
-            return self.published(now_s, soonest_s).restated(start, now_s, soonest_s)
-        earlier, latest = self.almanac.with_nodes, self.almanac.roster(self.fleet, math.inf)
-        changes = (one.nodes for one in earlier if one.nodes)
-        if not (nodes := restatement(changes, latest, start.retired, is_after_stop=start.is_after_stop)):
+            return self.published(now_s, soonest_s).on_file(retired, now_s, soonest_s, is_change=is_change)
+        refitted = {node for one in self.almanac.with_nodes for node in one.touched}
+        latest = self.almanac.roster(self.fleet, math.inf)
+        if not (nodes := change_to_first(latest, refitted, retired, is_whole=is_change)):
             return self
-        # A stop overrules the hardware that has been announced. Any other start only repeats it.
-        announced_s = () if start.is_after_stop else (one.from_s for one in earlier[-1:])
-        number, from_s = self.almanac.latest + 1, max([soonest_s, *announced_s])
-        # No job is under way at a stop, and a node that its file leaves out may never be started again.
+        number = self.almanac.latest + 1
+        # The fleet is idle, and a node that the file leaves out may never be started again.
         gone = tuple(node for node in nodes.leaving if node in latest.joined)
         return self.preceded_by(
-            replace(FleetVersion.of(number, now_s, from_s, (), BY_FILE, nodes), given_up=gone)
+            replace(FleetVersion.of(number, now_s, soonest_s, (), BY_FILE, nodes), given_up=gone)
         )
 
     def preceded_by(self, version: FleetVersion) -> "Outlook":

@@ -1,0 +1,1 @@
+"""What the records say the fleet is: its file, its versions, and the rules by which operators change them."""

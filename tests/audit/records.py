@@ -178,7 +178,7 @@ class Draft:
         (self.folder / "history.jsonl").write_text(_jsonl(self.history, "returned"))
         (self.folder / "events" / "all.jsonl").write_text(_jsonl(self.events, "t"))
         rows = [
-            "a,b,start_s,end_s,mbps,control_mb,added_s",
+            "a,b,start_s,end_s,mbps,control_mb,added_s,hail",
             *(",".join(map(str, row)) for row in self.contacts),
         ]
         (self.folder / "contacts.csv").write_text("\n".join(rows) + "\n")

@@ -9,6 +9,7 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from overfly.audit.record import read_record
 from overfly.backup.lost_folders import Leftovers
 from overfly.backup.restore import restore_fleet
 from overfly.backup.take import take_backup
@@ -40,6 +41,15 @@ def test_a_run_follows_its_changes(tmp_path: Path) -> None:
     summary = play(tmp_path, [Fault(1500, "dropout", "5", for_s=600)], "--changes", str(changes), fleet=fleet)
     assert summary["delivered"] == JOBS
     assert {event["version"] for event in events(tmp_path / "out", "fleet_changed")} == {2, 3}
+
+
+def test_a_station_hails_a_satellite_without_crosslinks_that_has_moved_unheard(tmp_path: Path) -> None:
+    text = three_site_fleet(tmp_path).read_text() + '\n[[variant]]\nsatellites = ["7"]\nterminals = 0\n'
+    fleet, changes = write_changing_fleet(tmp_path, text, [Shift(300, 300, {"7": 2800})])
+    summary = play(tmp_path, [Fault(200, "pause", "7", for_s=400)], "--changes", str(changes), fleet=fleet)
+    hail = next(one for one in read_record(tmp_path / "out").contacts if one.is_hail and one.a == "7")
+    heard_s = [event["t"] for event in events(tmp_path / "out", "fleet_heard") if event["node"] == "7"]
+    assert summary["delivered"] == JOBS and len(heard_s) == 1 and hail.start_s < heard_s[0]
 
 
 def test_an_operator_hands_in_orbits_and_they_outlast_a_restart_and_a_restore(tmp_path: Path) -> None:

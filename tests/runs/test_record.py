@@ -56,9 +56,9 @@ def test_the_summary_takes_the_first_delivery_and_first_plans(record):
 def test_contacts_carry_their_control_traffic(record):
     record.write_contacts([("a", "b", 5.0, 125.0, 80.5), ("a", "c", 5.0, 9.0, 1.0)], {("a", "b", 5): 1500})
     assert (record.folder / "contacts.csv").read_text().splitlines() == [
-        "a,b,start_s,end_s,mbps,control_mb,added_s",
-        "a,b,5.0,125.0,80.5,0.001500,",
-        "a,c,5.0,9.0,1.0,0.000000,",
+        "a,b,start_s,end_s,mbps,control_mb,added_s,hail",
+        "a,b,5.0,125.0,80.5,0.001500,,0",
+        "a,c,5.0,9.0,1.0,0.000000,,0",
     ]
 
 

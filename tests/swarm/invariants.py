@@ -325,7 +325,7 @@ def has_intact_segments(archive: Archive) -> bool:
 def unheard_orbits(world: World) -> Iterator[str]:
     """Yield each node that lacks the latest orbits, or has not confirmed them, though word can reach it.
 
-    None can reach a satellite that a manoeuvre has left without any contact that it knows of.
+    It can reach a satellite by a contact that it knows of, or by a hail from a station that it knows and that works.
     """
     plan, now_s = world.contacts, world.timeline.now_s
     sites = (world.machines[site] for site in world.fleet.sites)
@@ -343,7 +343,11 @@ def unheard_orbits(world: World) -> Iterator[str]:
         known = machine.core.almanac
         if name not in away and (name in behind or known.stamp != stamp):
             coming = plan.of(name, now_s, now_s + 86_400)
-            if any(plan.added_in(name, c.peer, c.start_s, c.end_s) <= known.latest for c in coming):
+            hailers = {one.name for one in machine.core.fleet.stations} - away
+            if any(
+                c.peer in hailers or plan.added_in(name, c.peer, c.start_s, c.end_s) <= known.latest
+                for c in coming
+            ):
                 yield f"{name} has version {known.latest} of the fleet, and has not confirmed the latest"
 
 

@@ -1,6 +1,7 @@
 """Checks that a satellite hears of a job only through contacts, and only after the job's plan is committed.
 
 Likewise, word of a contact that is not in the standing plan must reach each satellite in it through earlier contacts.
+Only a hail needs none.
 
 The check is lenient: it assumes that a command crosses an open contact instantly, and may wait at any node.
 """
@@ -61,7 +62,7 @@ def check_added_contacts(audit: Audit) -> None:
     ends = [
         (contact, node, contact.added_s)
         for contact in audit.record.contacts
-        if contact.added_s is not None
+        if contact.added_s is not None and not contact.is_hail
         for node in (contact.a, contact.b)
         if node not in audit.stations and contact.added_s > launches_s.get(node, -math.inf)
     ]

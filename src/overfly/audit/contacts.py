@@ -1,4 +1,7 @@
-"""Checks that the geometry allows every contact, and that both nodes had a free terminal for it."""
+"""Checks that the geometry allows every contact, and that both nodes had a free terminal for it.
+
+A hail is held to the same rules as any pass. `denials.py` and `crossings.py` have those that are its own.
+"""
 
 import heapq
 from collections import defaultdict
@@ -6,6 +9,7 @@ from collections import defaultdict
 import numpy as np
 
 from overfly.audit.context import Audit
+from overfly.audit.denials import check_denied_hails
 from overfly.audit.geometry import (
     Floats,
     Ints,
@@ -34,6 +38,8 @@ def check_contacts(audit: Audit, orbits: Orbits) -> None:
             audit.flag(Rule.CONTACT, f"{contact}: `a` must be a satellite, and `b` another node")
         elif contact.b in audit.stations:
             passes.append(contact)
+        elif contact.is_hail:
+            audit.flag(Rule.CONTACT, f"{contact}: only a station may hail")
         else:
             crosslinks.append(contact)
     for first in range(0, len(crosslinks), _BATCH):
@@ -45,6 +51,7 @@ def check_contacts(audit: Audit, orbits: Orbits) -> None:
     _check_pointing(audit, crosslinks, link.repoint_s, "terminals")
     _check_pointing(audit, passes, ground.repoint_s, "antennas")
     check_contacts_in_service(audit)
+    check_denied_hails(audit, [contact for contact in passes if contact.is_hail])
 
 
 def _sampled(audit: Audit, contacts: list[Contact]) -> tuple[Ints, Ints, Floats, Ints]:

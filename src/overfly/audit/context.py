@@ -124,9 +124,9 @@ class Audit:
 
     @cached_property
     def contacts_of(self) -> defaultdict[str, list[Contact]]:
-        """Each node's contacts, in order of start."""
+        """Each node's contacts but its hails, in order of start."""
         contacts: defaultdict[str, list[Contact]] = defaultdict(list)
-        for contact in self.record.contacts:
+        for contact in (c for c in self.record.contacts if not c.is_hail):
             for node in {contact.a, contact.b}:
                 contacts[node].append(contact)
         return contacts
@@ -141,8 +141,9 @@ class Audit:
 
     @cached_property
     def contact_from(self) -> dict[tuple[str, str | None, float | None], Contact]:
-        """Each contact, by either of its nodes, the other node and its start."""
-        return {(a, b, c.start_s): c for c in self.record.contacts for a, b in ((c.a, c.b), (c.b, c.a))}
+        """Each contact that is no hail, by either of its nodes, the other node and its start."""
+        contacts = (c for c in self.record.contacts if not c.is_hail)
+        return {(a, b, c.start_s): c for c in contacts for a, b in ((c.a, c.b), (c.b, c.a))}
 
     @cached_property
     def products_copied(self) -> list[Stored]:

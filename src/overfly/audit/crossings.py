@@ -181,7 +181,9 @@ class Crossings:
             carried_mb = self._carried_mb[contact, sender] + event.size_mb
             paused = self._audit.outages.during(sender, contact.start_s, contact.end_s, ("pause",))
             pieces = [*self._around_pause[contact, sender], (since_s, event.size_mb)] if paused else []
-            if until_s < contact.start_s - SKEW_S:
+            if contact.is_hail:
+                wrong = Rule.CROSSING, f"in the {contact}, which may carry no job data"
+            elif until_s < contact.start_s - SKEW_S:
                 wrong = Rule.CROSSING, f"which had not held it since {until_s:.1f} s, before the {contact}"
             elif carried_mb > mb_per_s * (by_s - contact.start_s) + SIZE_MB:
                 wrong = (

@@ -1,4 +1,4 @@
-"""Checks that a job which is excused by a denied pass had booked a pass that an operator had denied."""
+"""Checks that a job which is excused by a denied pass had booked one, and that no station hails in one."""
 
 import math
 from itertools import product
@@ -7,9 +7,13 @@ from operator import attrgetter
 from overfly.audit.context import Audit
 from overfly.audit.events import Booked, DenialWithdrawn, Failure, Lost, PassesDenied
 from overfly.audit.job_log import JobLog
+from overfly.audit.outages import DISTURBANCES, STOPS
+from overfly.audit.record import Contact
 from overfly.audit.tolerance import SKEW_S
+from overfly.audit.verdict import Rule
 
 PASS_DENIED = "pass_denied"
+_SILENCING = STOPS | DISTURBANCES | {"isolate"}
 _passes = attrgetter("station", "satellite", "from_s", "until_s")
 
 
@@ -25,6 +29,31 @@ def denial_objection(audit: Audit, log: JobLog, failure: Failure) -> str | None:
         if _covers(denial, lost) and min(failure.t, lost.start_s) <= stood_until_s:
             return None
     return "names no pass that the job had booked, and that was still denied"
+
+
+def check_denied_hails(audit: Audit, hails: list[Contact]) -> None:
+    """A denial holds from when its station can have heard of it, and a withdrawal from when it can have been made."""
+    for denial in (one for one in audit.record.denials if not isinstance(one, DenialWithdrawn)):
+        for hail in hails:
+            if (
+                _covers(denial, Lost(nodes=(hail.a, hail.b), start_s=hail.start_s, end_s=hail.end_s))
+                and hail.end_s < _withdrawn_s(audit, denial) - SKEW_S
+                and _has_heard(audit, denial, hail.start_s - audit.fleet.pointing_s)
+            ):
+                audit.flag(Rule.CONTACT, f"{hail} is in a pass that was denied at {denial.t:.1f} s")
+
+
+def _has_heard(audit: Audit, denial: PassesDenied, by_s: float) -> bool:
+    """Return whether a station has had time to hear of a denial, since the last fault that could keep it from that."""
+    station, recovery_s = denial.station, audit.tolerance.recovery_s
+    rollbacks = audit.outages.during(station, denial.t, by_s, ("rollback",))
+    since_s = max([denial.t, *(rollback.begin_s for rollback in rollbacks)])
+    heard_s = since_s + audit.tolerance.act_s
+    faults = (fault for _, fault in audit.outages.causes({station, *audit.fleet.sites}, by_s))
+    for fault in sorted(faults, key=attrgetter("begin_s")):
+        if fault.kind in _SILENCING and fault.begin_s < heard_s:
+            heard_s = max(heard_s, fault.end_s + recovery_s)
+    return heard_s < by_s
 
 
 def _withdrawn_s(audit: Audit, denial: PassesDenied) -> float:

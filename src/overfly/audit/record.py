@@ -65,9 +65,10 @@ class Contact(Struct, frozen=True, gc=False):
     control_mb: float
     added_s: float | None = None
     """When the ground decided on the contact, if it is not in the standing plan."""
+    is_hail: bool = False
 
     def __str__(self) -> str:
-        return f"contact {self.a} - {self.b} ({self.start_s:.1f} to {self.end_s:.1f} s)"
+        return f"{'hail' if self.is_hail else 'contact'} {self.a} - {self.b} ({self.start_s:.1f} to {self.end_s:.1f} s)"
 
 
 class Summary(Struct, frozen=True):
@@ -314,14 +315,17 @@ def _read_contacts(path: Path, fleet: Fleet) -> list[Contact]:
         try:
             numbers = [number(row[name]) for name in ("start_s", "end_s", "mbps")]
             numbers.append(number(row.get("control_mb") or 0))
-            numbers += [float(row["added_s"])] if row.get("added_s") else []
+            start_s, end_s, mbps, control_mb = numbers
+            added_s = float(row["added_s"]) if row.get("added_s") else None
+            is_hail = {"": False, "0": False, "1": True}[row.get("hail") or ""]
             a, b = (fleet.names[fleet.index[row[end]]] for end in "ab")
-            if not (all(map(math.isfinite, numbers)) and numbers[0] < numbers[1] and numbers[2] > 0):
+            if not (all(map(math.isfinite, (*numbers, added_s or 0))) and start_s < end_s and mbps > 0):
                 raise ValueError
         except (KeyError, TypeError, ValueError):
             raise InputError(
                 f"{path}, line {rows.line_num}: not a contact. Under the header a,b,start_s,end_s,mbps a row "
-                "needs two nodes of the fleet, a start before its end, and a positive rate. An `added_s` is a time."
+                "needs two nodes of the fleet, a start before its end, and a positive rate. An `added_s` is a time, "
+                "and `hail` is 0 or 1."
             ) from None
-        contacts.append(Contact(a, b, *numbers))
+        contacts.append(Contact(a, b, start_s, end_s, mbps, control_mb, added_s, is_hail))
     return sorted(contacts, key=lambda contact: contact.start_s)

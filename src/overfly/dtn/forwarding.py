@@ -12,7 +12,8 @@ from msgspec.structs import replace
 from overfly.contacts.routes import Router
 from overfly.dtn.links import Links
 from overfly.model.bundles import ControlBundle
-from overfly.model.plan import Route
+from overfly.model.fleet import GROUND
+from overfly.model.plan import Hop, Route
 from overfly.model.ports import Host
 from overfly.model.real_sizes import WAITING_BYTES
 
@@ -40,7 +41,7 @@ class Forwarder:
 
     def send(self, destination: str, body: bytes, router: Router | None = None) -> bool:
         """Send a message by the earliest route. Return False if the contact plan has none."""
-        route = self._links.find(destination, self._host.now(), 0.0, (), router)
+        route = self._by_hail(destination) or self._links.find(destination, self._host.now(), 0.0, (), router)
         if route is not None:
             self.forward(address(self._host.name, destination, body, route))
         return route is not None
@@ -52,7 +53,11 @@ class Forwarder:
             self.forward(replace(bundle, route=bundle.route[1:]))
 
     def forward(self, bundle: ControlBundle) -> None:
-        if bundle.route and bundle.route[0].to in self._links.up:
+        if route := self._by_hail(bundle.destination):
+            self._host.transmit(route[0].to, replace(bundle, route=route))
+        elif bundle.route and (
+            bundle.route[0].to in self._links.up or bundle.route[0].to in self._links.hails
+        ):
             self._host.transmit(bundle.route[0].to, bundle)
         elif not bundle.route or self._links.is_gone(bundle.route[0]):
             self._reroute(bundle)
@@ -65,6 +70,13 @@ class Forwarder:
         waiting, self.waiting, self._waiting_bytes = self.waiting, [], 0
         for bundle in (*waiting, *returned):
             self.forward(bundle)
+
+    def _by_hail(self, destination: str) -> Route | None:
+        """Return the one hop of a hail that leads to `destination`. The satellite's contact plan does not have it."""
+        for hail in self._links.hails.values():
+            if destination == (hail.peer if self._my_address == GROUND else GROUND):
+                return (Hop(hail.peer, hail.start_s, self._host.now(), self._host.now()),)
+        return None
 
     def _reroute(self, bundle: ControlBundle) -> None:
         now_s = self._host.now()

@@ -27,6 +27,8 @@ class Links:
         self.bookings = bookings
         self._last: dict[str, Contact] = {}
         self.up: dict[str, Contact] = {}
+        self.hails: dict[str, Contact] = {}
+        """The hails that are under way. They are not `up`, since they carry only control bundles."""
         self.missed_s: dict[str, float] = {}
         """When a contact with each peer last failed."""
         self._opened_s: dict[str, float] = {}
@@ -69,13 +71,13 @@ class Links:
         return peer in self._resumed and self._resumed[peer].includes(peer, start_s)
 
     def opened(self, contact: Contact) -> None:
-        self.up[contact.peer] = contact
+        (self.hails if contact.is_hail else self.up)[contact.peer] = contact
         self._resumed.pop(contact.peer, None)
         self._opened_s[contact.peer] = self._host.now()
 
     def closed(self, contact: Contact, *, broken: bool) -> None:
-        if self.up.get(contact.peer) == contact:
-            del self.up[contact.peer]
+        if (kept := self.hails if contact.is_hail else self.up).get(contact.peer) == contact:
+            del kept[contact.peer]
         self._last[contact.peer] = contact
         if broken:
             self.missed_s[contact.peer] = self._host.now()

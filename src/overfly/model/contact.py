@@ -13,6 +13,8 @@ class Contact(Struct, frozen=True, gc=False):
     """The data rate towards the peer. The rate from the peer is the same, except in a ground pass."""
     is_booked: bool = False
     """Whether this is a pass that was booked on demand, and so is not in the standing contact plan."""
+    is_hail: bool = False
+    """Whether only the station knew of this pass, and has called the satellite. It carries only control bundles."""
 
     def includes(self, peer: str, start_s: float) -> bool:
         """Return whether the standing contact with `peer` from `start_s` is this one, or what new orbits left of it."""

@@ -146,7 +146,7 @@ def _jobs(logs: Sequence[JobLog], fleet: Fleet) -> Jobs:
 
 def _link_use(audit: Audit, moved_mb: Floats, edges_s: Floats) -> tuple[Floats, Floats]:
     """Return the share of crosslink capacity, and of downlink capacity, that job data used in each time bin."""
-    shares, contacts = [], audit.record.contacts
+    shares, contacts = [], [c for c in audit.record.contacts if not c.is_hail]
     for down, ways in ((False, 2), (True, 1)):
         rates = [(c.start_s, c.end_s, ways * c.mbps / 8) for c in contacts if (c.b in audit.stations) == down]
         room_mb = _mean_level(rates, edges_s) * np.diff(edges_s)

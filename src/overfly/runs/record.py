@@ -48,6 +48,16 @@ UNHEARD = "unheard.csv"
 SUMMARY = "summary.json"
 EVENTS_FOLDER = "events"
 
+_ON_CONTACTS = (
+    "pointed",
+    "link_cancelled",
+    "link_resumed",
+    "hailed",
+    "started",
+    "fleet_changed",
+    "fleet_heard",
+)
+
 _Row = tuple[str, str, float, float, float]
 """A contact's two nodes, its start and end times, and its rate in Mbit/s."""
 
@@ -136,18 +146,14 @@ class Record:
 
         Those that only one satellite pointed for go into `unanswered.csv`, with that satellite as `a`.
         An added contact goes into `unheard.csv` once for each end that did not point for it, with that end as `a`.
+        If its station has hailed the satellite in it, it also goes into `contacts.csv` as a hail.
 
         If the fleet has had new orbits, `plan` says which contacts were added, and which booked passes were lost.
 
         Nothing may be logged after this call, which reads the event logs.
         """
         self.close()
-        events = list(
-            read_events(
-                self.folder / EVENTS_FOLDER,
-                ("pointed", "link_cancelled", "link_resumed", "started", "fleet_changed", "fleet_heard"),
-            )
-        )
+        events = list(read_events(self.folder / EVENTS_FOLDER, _ON_CONTACTS))
         fleet = plan.fleet if plan else load_fleet(self.folder / FLEET)
         added_s, unanswered, unheard = self._booked_passes(events, fleet)
         cancelled = _cancelled_links(events)
@@ -156,7 +162,7 @@ class Record:
             unanswered.append(row)
             del added_s[row]
         with (self.folder / CONTACTS).open("w", encoding="utf-8") as file:
-            file.write("a,b,start_s,end_s,mbps,control_mb,added_s\n")
+            file.write("a,b,start_s,end_s,mbps,control_mb,added_s,hail\n")
             for row in heapq.merge(rows, sorted(added_s, key=lambda row: (row[2], row)), key=itemgetter(2)):
                 a, b, start_s, end_s, mbps = row
                 if versions and versions.has_retired_end(row):
@@ -169,16 +175,20 @@ class Record:
                 ]:
                     unanswered += [(*ends, start_s, end_s, mbps) for ends in peers if len(peers) == 1]
                     continue
+                is_hail = False
                 if versions and row not in added_s and (added := versions.added(row)):
                     added_s[row], pointed = added
-                    if len(pointed) < 2:
+                    if is_hail := versions.is_hail(row):
+                        unheard.append(row)
+                    elif len(pointed) < 2:
                         unheard += [(*ends, *row[2:]) for ends in both_ways if ends not in pointed]
                         unanswered += [
                             (*ends, *row[2:]) for ends in pointed if not versions.is_station(ends[0])
                         ]
                         continue
                 control_mb = control_bytes.get((a, b, start_s), 0) / 1e6
-                file.write(f"{a},{b},{start_s},{end_s},{mbps},{control_mb:.6f},{added_s.get(row, '')}\n")
+                more = f"{control_mb:.6f},{added_s.get(row, '')},{is_hail:d}"
+                file.write(f"{a},{b},{start_s},{end_s},{mbps},{more}\n")
         self._write_rows(UNANSWERED, unanswered)
         self._write_rows(UNHEARD, unheard)
 
@@ -247,13 +257,16 @@ class Record:
 
 
 class _Versions:
-    """When ground control committed each version of the fleet, and when each node had it."""
+    """When ground control committed each version of the fleet, when each node had it, and who was hailed."""
 
     def __init__(self, plan: ContactPlan, events: list[dict[str, Any]]) -> None:
         self._plan, self.is_station = plan, plan.fleet.is_station
         self._committed_s: dict[int, float] = {}
         self._heard: defaultdict[tuple[str, int], list[tuple[float, float]]] = defaultdict(list)
         """For a node and a version, when the node heard of it, and when it was next restarted."""
+        self._hails: defaultdict[str, list[Contact]] = defaultdict(list)
+        for e in (e for e in events if e["event"] == "hailed"):
+            self._hails[e["node"]].append(Contact(e["peer"], e["start_s"], e["end_s"], 0))
         settled = Almanac(plan.almanac.versions)
         settled.settle({e["version"]: e["settled_s"] for e in events if e.get("settled_s") is not None})
         self._roster = settled.roster(plan.fleet)
@@ -270,6 +283,9 @@ class _Versions:
 
     def has_retired_end(self, row: _Row) -> bool:
         return any(self._roster.has_retired(node, row[3]) for node in row[:2])
+
+    def is_hail(self, row: _Row) -> bool:
+        return any(hail.includes(row[0], row[2]) for hail in self._hails.get(row[1], ()))
 
     def added(self, row: _Row) -> tuple[float, list[tuple[str, str]]] | None:
         """If a later version has added a contact, return when, and each end that pointed for it with its peer."""

@@ -123,6 +123,7 @@ class Battery:
         self.is_idle: Callable[[], bool] = lambda: False
         """Tells whether the satellite has no job, and no data of any."""
         self.waiting_tasks: Callable[[], Iterable[Task]] = tuple
+        self._hail: tuple[Contact, Load] | None = None
         self._keep_recording()
 
     def charge_wh(self) -> float:
@@ -226,6 +227,19 @@ class Battery:
         if is_borne := self.can_bear(load):
             self.take(load)
         return is_borne
+
+    def take_hail(self, hail: Contact) -> None:
+        """Pay for a hail. Ground control has allowed for its pass, but this satellite's contact plan lacks it."""
+        self._hail = hail, Load(hail.start_s, hail.end_s, self._power.downlink_w)
+        self.take(self._hail[1])
+
+    def follow_almanac(self) -> None:
+        """Pay no more for a hail once its pass is in the standing drain."""
+        if self._hail:
+            hail, load = self._hail
+            if self._contacts.around(self._host.name, hail.peer, hail.start_s, hail.end_s):
+                self._hail = None
+                self.close(load, min(load.end_s, max(load.start_s, self._bin * BIN_S)))
 
     def save(self, contact: Contact, then: Callable[[], None]) -> None:
         """Credit the energy of a cancelled crosslink once its time is over, and call `then`.

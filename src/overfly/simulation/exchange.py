@@ -37,13 +37,14 @@ class Frame(Struct, array_like=True, omit_defaults=True, gc=False):
     control: ControlBundle | None = None
     signal: CustodySignal | None = None
     data: DataBundle | None = None
-    notice: Literal["offer", "cut", "call", "cancel", "resume"] | None = None
+    notice: Literal["offer", "cut", "call", "cancel", "resume", "listen"] | None = None
     """Set instead of a bundle.
 
     "offer" means that the sender has queued job data, which triggers any `miss` fault pending at the receiver. "cut"
     means that such a fault at the sender has cut the contact. "call" means that the sender has pointed for a booked
     pass that begins on this tick and ends at `until_s`. "cancel" means that it will not point for its standing contact
-    from `from_s` until then, and "resume" takes that back.
+    from `from_s` until then, and "resume" takes that back. "listen" means that it has had no word of its pass from
+    `from_s`, and would answer a hail.
     """
     until_s: float = 0
     from_s: float = 0

@@ -99,6 +99,8 @@ class Radios:
         """The standing contacts for which one end will not point, under the end that comes first by name."""
         self._unaware: set[ContactKey] = set()
         """The node, the peer and the start of each coming contact of which that node has had no word."""
+        self._listening: set[ContactKey] = set()
+        """The passes of which the satellite has had no word, and in which the station can hail it."""
         self.exchange = Exchange()
         self.off_air: set[str] = set()
         """The nodes that are down, paused or blacked out, including those that other processes simulate."""
@@ -206,32 +208,41 @@ class Radios:
         a, b, start_s, end_s, mbps = row
         for node, peer in ((a, b), (b, a)):
             contact = Contact(peer, start_s, end_s, mbps)
-            if node in self._machines and not self._machines[node].core.would_point(added_in, contact):
+            if node not in self._machines or (core := self._machines[node].core).would_point(
+                added_in, contact
+            ):
+                continue
+            if core.would_answer(contact):
+                self._listening.add((node, peer, start_s))
+                self._notify(Frame(node, peer, notice="listen", from_s=start_s))
+            else:
                 self._unaware.add((node, peer, start_s))
                 self.cancel(node, contact)
 
     def _open(self, rows: list[Row], *, first: bool = True) -> None:
         """Open each contact in `rows` whose two nodes are both reachable, and schedule a retry for each of the others.
 
-        If the `first` try fails, the contact is reported as broken to each of its nodes that is running.
+        If the `first` try fails, the contact is reported as broken to each running node that knows of it.
         """
         for row in rows:
             a, b, start_s, end_s, mbps = row
             is_cancelled = any(c.includes(max(a, b), start_s) for c in self._cancelled.get(min(a, b), ()))
             is_up = a not in self.off_air and b not in self.off_air and not is_cancelled
+            is_hail = (a, b, start_s) in self._listening
             if is_up and a in self._machines:
                 self.control_bytes[a, b, start_s] += SESSION_BYTES
             back_mbps = self._fleet.ground_link.up_mbps if self._fleet.is_station(b) else mbps
             for node, peer, out_mbps in ((a, b, mbps), (b, a, back_mbps)):
                 if (machine := self._machines.get(node)) is None:
                     continue
-                end = End(machine, Contact(peer, start_s, end_s, out_mbps), (a, b, start_s))
+                contact = Contact(peer, start_s, end_s, out_mbps, False, is_hail and is_up)
+                end = End(machine, contact, (a, b, start_s))
                 if self._unaware and (node, peer, start_s) in self._unaware:
                     self._unaware.remove((node, peer, start_s))
                 elif is_up:
                     self._ends[node][peer] = end
                     machine.core.link_up(end.contact)
-                elif first and machine.running:
+                elif first and machine.running and not (is_hail and node == a):
                     machine.at(start_s + NEVER_UP_S, partial(self._report_down, end, broken=True))
             if not is_up and (again_s := self._timeline.now_s + NEVER_UP_S) < end_s:
                 self._timeline.at(again_s, partial(self._open, [row], first=False))
@@ -263,6 +274,8 @@ class Radios:
 
     def _close(self, rows: list[Row]) -> None:
         for a, b, start_s, _, _ in rows:
+            if self._listening:
+                self._listening.discard((a, b, start_s))
             for end in (self._ends[a].get(b), self._ends[b].get(a)):
                 if end is not None and end.contact.start_s == start_s:
                     self._end_on_time(end)
@@ -335,6 +348,8 @@ class Radios:
                 self._calls[frame.receiver, frame.sender] = now_s, frame.until_s
             elif frame.notice == "cancel":
                 self._note_cancelled(*_link(frame))
+            elif frame.notice == "listen":
+                self._listening.add((frame.sender, frame.receiver, frame.from_s))
             elif frame.notice == "resume":
                 resumed.append(_link(frame))
             elif receiver is not None and receiver.carrying:

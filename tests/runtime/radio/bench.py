@@ -18,7 +18,7 @@ from overfly.runtime.radio.radio import Radio
 from overfly.security.identity import Identity
 from overfly.security.rejections import Rejections
 from overfly.security.trust import issue_credentials
-from tests.dtn.samples import FLEET, A, B
+from tests.dtn.samples import FLEET, STATION, A, B
 
 LOOPBACK_KEY = b"known to the whole fleet"
 
@@ -44,20 +44,22 @@ class HandClock:
 
 
 class Windows:
-    """Contacts between A and B, at 80 Mbps."""
+    """Contacts between A and its `peer`, at 80 Mbps, which came with the fleet's `version`."""
+
+    peer, version = B, FIRST_VERSION
 
     def __init__(self, *spans: tuple[float, float]) -> None:
         self.spans = spans
 
     def of(self, node: str, start_s: float, end_s: float) -> list[Contact]:
-        peer = B if node == A else A
+        peer = self.peer if node == A else A
         return [Contact(peer, *span, 80) for span in self.spans if span[1] >= start_s and span[0] <= end_s]
 
     def closes_s(self, sender: str, hop: object) -> float:
         return math.inf
 
     def added_in(self, *_: object) -> int:
-        return FIRST_VERSION
+        return self.version
 
     def allows_pass(self, *_: object) -> bool:
         return True
@@ -74,10 +76,17 @@ class Listener:
         self.rate_shares: list[float] = []
         self.failures: list[dict[str, object]] = []
         self.react: Callable[[Bundle], None] = lambda bundle: None
+        self.version = FIRST_VERSION
         self._clock = clock
 
+    def would_point(self, added_in: int, contact: Contact) -> bool:
+        return added_in <= self.version
+
+    def would_answer(self, contact: Contact) -> bool:
+        return contact.peer == STATION
+
     def link_up(self, contact: Contact) -> None:
-        self.transcript.append((round(self._clock.now()), "up"))
+        self.transcript.append((round(self._clock.now()), "hail" if contact.is_hail else "up"))
 
     def link_down(
         self, contact: Contact, unsent: Sequence[ControlBundle | DataBundle], *, broken: bool
@@ -129,11 +138,13 @@ class Bench:
             LinkFaults(folder / "link_faults", FLEET),
         )
         self.errors: list[object] = []
-        issue_credentials(FLEET, dict.fromkeys((A, B), "127.0.0.1"), folder / "credentials", b"secret")
+        issue_credentials(
+            FLEET, dict.fromkeys((A, B, STATION), "127.0.0.1"), folder / "credentials", b"secret"
+        )
         self.windows = windows
         self._radios: list[Radio] = []
         # Bound but never listening: this keeps the ports from other tests, even while a radio is off.
-        self._held = {name: socket.socket() for name in (A, B)}
+        self._held = {name: socket.socket() for name in (A, B, STATION)}
         for held in self._held.values():
             held.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             held.bind(("127.0.0.1", 0))

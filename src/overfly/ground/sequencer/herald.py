@@ -5,8 +5,8 @@ satellite is sent it through contacts, again and again until its telemetry has t
 message nor an old or empty disk needs a rule of its own, and a new leader only has to ask.
 
 A satellite does not point for a contact that was added in a version which it lacks. So the word ends its way on a
-contact that the satellite does know. One that misses an added contact may have lost its disk, and is taken to know
-only the first version until it is heard.
+contact that the satellite does know, or on a pass in which a station hails it. One that misses an added contact may
+have lost its disk, and is taken to know only the first version until it is heard.
 
 A satellite has worked out its own version of the orbits that a stop has carried over. So it knows their contacts, but
 still lacks ground control's version.
@@ -146,14 +146,16 @@ class Herald:
         return sum(map(_size_bytes, word.versions))
 
     def _known_way(self, satellite: str, known: int) -> CommandRoute | None:
-        """Return a route that ends on the first contact which word can reach, of those that version `known` has."""
+        """Return a route that ends on the first contact which word can reach: a hail, or one of version `known`."""
         state, settings, avoid = self._state, self._state.fleet.settings, self._state.to_avoid()
         strangers = {node for node in state.fleet.joined if self._almanac.joined_in(node) > known}
         for hour_s in range(0, MAX_LOOKAHEAD_S, 3600):
             for c in state.contacts.of(satellite, state.now_s + hour_s, state.now_s + hour_s + 3600):
-                if c.peer in avoid or state.contacts.added_in(satellite, c.peer, c.start_s, c.end_s) > known:
+                its = satellite, c.peer, c.start_s, c.end_s
+                may_hail = state.fleet.is_station(c.peer) and c.peer not in strangers
+                if c.peer in avoid or state.denied.cover(*its):
                     continue
-                if state.denied.cover(satellite, c.peer, c.start_s, c.end_s):
+                if not may_hail and state.contacts.added_in(*its) > known:
                     continue
                 if way := self._uplinks.router.route(c.peer, (satellite, *strangers)):
                     at_s = max(

@@ -39,6 +39,7 @@ class Timeouts:
         self.round_s = max(5.0, 0.05 * speed)
         self.dial_ahead_s = max(1.0, 0.025 * speed)
         self.up_within_s = max(15.0, 0.12 * speed)
+        self.hail_after_s = self.up_within_s / 3
         self.ack_within_s = max(20.0, 0.25 * speed)
         self.recheck_s = 5 * TICK_WALL_S * speed
         self.burst_s = TICK_WALL_S * speed

@@ -6,6 +6,7 @@
 - Only a link that is UP carries bundles. The window and the link faults are checked before every write and delivery.
 - A link that is slow to come up is reported broken, but keeps WAITING. One that was UP never comes back.
 - The core hears of a CUT on a later turn of the event loop, because the cut may happen inside `transmit`.
+- In a pass the satellite calls. If it has had no word of the pass it only listens, and the station hails it.
 - The pacer, which limits sending to the link's rate, is told of any pause of the node before it is next used. Otherwise
   it would send a burst to make up for the time that the node was frozen.
 """
@@ -40,17 +41,27 @@ class Phase(Enum):
     OVER = auto()
 
 
+class Role(Enum):
+    """What one end does to open a contact."""
+
+    CALLS = auto()
+    ANSWERS = auto()
+    HAILS = auto()
+    """A station answers its satellite, but calls it if that stays silent."""
+    LISTENS = auto()
+    """A satellite answers a hail. Its core knows nothing of the pass, and is told of it only if the link comes up."""
+
+
 class Link:
-    def __init__(self, radio: RadioContext, contact: Contact, address: tuple[str, int]) -> None:
-        self.contact = contact
+    def __init__(self, radio: RadioContext, contact: Contact, address: tuple[str, int], role: Role) -> None:
+        self.contact, self.role = contact, role
         self.phase = Phase.WAITING
         self._radio, self._clock, self._timeouts = radio, radio.clock, radio.timeouts
         self._address = address
-        # The node that comes first in the fleet opens the connection. In a pass, that is always the satellite.
-        self.dials = radio.fleet.index[radio.name] < radio.fleet.index[contact.peer]
         self._connection: Connection | None = None
         self._dialling: asyncio.Task[None] | None = None
-        self._opened = self._reported = self._broken = self._cancelled = False
+        self._opened = self._broken = self._cancelled = self._is_hail = False
+        self._reported = role is Role.LISTENS
         rate_factor = radio.variation.rate_factor(radio.name, contact.peer, contact.start_s)
         self._pacer = Pacer(
             radio.fleet, radio.name, contact, rate_factor, radio.log, radio.closes_s, has_jitter=True
@@ -78,21 +89,34 @@ class Link:
     @property
     def is_waiting(self) -> bool:
         """Whether the peer has yet to open the session, or to acknowledge a bundle."""
-        return not self._cancelled and (self.phase is Phase.WAITING or bool(self._in_flight))
+        is_opening = self.phase is Phase.WAITING and self.role is not Role.LISTENS
+        return not self._cancelled and (is_opening or bool(self._in_flight))
+
+    @property
+    def dials_from_s(self) -> float:
+        """When this end first calls its peer, if it ever does."""
+        if self.role is Role.HAILS:
+            return self.contact.start_s + self._timeouts.hail_after_s
+        return self.contact.start_s - self._timeouts.dial_ahead_s if self.role is Role.CALLS else math.inf
+
+    @property
+    def _as_told(self) -> Contact:
+        return replace(self.contact, is_hail=True) if self._is_hail else self.contact
 
     def dial(self) -> None:
         """Connect to the peer, if this end is the one that connects and the contact is under way or about to begin."""
-        wanted = self.dials and self.phase is Phase.WAITING and self._connection is None
-        ahead_s = self._timeouts.dial_ahead_s
+        wanted = self.phase is Phase.WAITING and self._connection is None
         # The peer could mistake a connection at the very end of this contact for one at the start of the next.
-        timely = self.contact.start_s - ahead_s <= self._clock.now() < self.contact.end_s - ahead_s - SKEW_S
+        timely = (
+            self.dials_from_s <= self._clock.now() < self.contact.end_s - self._timeouts.dial_ahead_s - SKEW_S
+        )
         if wanted and timely and self.may_write():
             self._connection = self._radio.connection(self, to=self.contact.peer)
             self._dialling = start_duty(self._connect(self._connection))
 
     def expects_call(self) -> bool:
         begun = self._clock.now() >= self.contact.start_s - self._timeouts.dial_ahead_s - SKEW_S
-        return begun and not self.dials and self.phase is Phase.WAITING and self.may_write()
+        return begun and self.role is not Role.CALLS and self.phase is Phase.WAITING and self.may_write()
 
     def answer(self, connection: Connection) -> None:
         self._drop_connection()
@@ -119,7 +143,7 @@ class Link:
         if self.phase in (Phase.WAITING, Phase.UP):
             self.contact = replace(self.contact, end_s=end_s)
         if self.phase is Phase.UP:
-            tell(self._radio.core.link_up, self.contact)
+            tell(self._radio.core.link_up, self._as_told)
 
     def watch(self) -> None:
         """Check for a blackout or a silent peer, and reconnect if needed. The radio calls this in each round."""
@@ -157,7 +181,9 @@ class Link:
         if not self._reported:
             taken = (*self._in_flight.values(), *self._due)
             unsent: list[ControlBundle | DataBundle] = [b for b in taken if not isinstance(b, CustodySignal)]
-            tell(self._radio.core.link_down, self.contact, unsent + self._pacer.unsent(), broken=self._broken)
+            tell(
+                self._radio.core.link_down, self._as_told, unsent + self._pacer.unsent(), broken=self._broken
+            )
 
     def close(self) -> None:
         """End the contact because the node is shutting down. The peer is told, and the core is not."""
@@ -208,13 +234,14 @@ class Link:
             reached[host] = connection.caller
 
     def _come_up(self) -> None:
-        ready = self._connection is not None and self._connection.session.state is State.OPEN
-        if ready and self._opened and self.phase is Phase.WAITING:
+        session = self._connection.session if self._connection else None
+        if session and session.state is State.OPEN and self._opened and self.phase is Phase.WAITING:
             if not self.may_write():
                 self._drop_connection()
                 return
             self.phase, self._reported = Phase.UP, False
-            tell(self._radio.core.link_up, self.contact)
+            self._is_hail = self.role is Role.LISTENS or (self.role is Role.HAILS and session.active)
+            tell(self._radio.core.link_up, self._as_told)
             while self._early:
                 self._deliver(self._early.pop(0))
 

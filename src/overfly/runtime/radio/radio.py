@@ -1,8 +1,8 @@
 """A node's radio, its only way to reach its neighbours: one paced TCPCL session for each contact in the plan.
 
 The radio opens every contact of the contact plan for as long as it runs, and each booked pass that the core points it
-for. It accepts a connection only from a node with which it has a contact now. `link.py` handles what happens within one
-contact.
+for. It accepts a connection only from a node with which it has a contact now, or from a station that hails it in a pass
+of the plan. `link.py` handles what happens within one contact.
 
 The radio looks for blackouts and silent peers in *rounds*. To wake a process costs more than to do most of its work, so
 it skips some of them while it waits for no peer.
@@ -34,7 +34,7 @@ from overfly.model.ports import Node, NodeClock
 from overfly.model.variation import EXACT, Variation
 from overfly.runtime.radio.connection import Connection
 from overfly.runtime.radio.context import RadioContext, Timeouts
-from overfly.runtime.radio.link import Link, Phase
+from overfly.runtime.radio.link import Link, Phase, Role
 from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.runtime.radio.proofs import Proofs
 from overfly.security.identity import Identity
@@ -115,7 +115,7 @@ class Radio:
             self._variation,
             self._contacts.closes_s,
         )
-        self._read_to_s = clock.now()
+        self._read_to_s = self._started_s = clock.now()
         self._server = await asyncio.get_running_loop().create_server(self._accept, sock=listener)
         self._meter = self._meter_path.open("a", buffering=1, newline="")
         self._read_plan(under_way=True)
@@ -125,19 +125,20 @@ class Radio:
         asyncio.get_running_loop().add_reader(self._bell, self._hear_bell)
         self._set_round(clock.now())
 
-    def point(self, contact: Contact) -> None:
-        """Create the link for a contact, and set timers to open and end it."""
+    def point(self, contact: Contact, role: Role | None = None) -> None:
+        """Create the link for a contact, and set timers to open and end it. As a rule, the first of its ends calls."""
         if self._server is None:
             self._pointed_early.append(contact)
             return
-        link, clock = Link(self._context, contact, self._addresses[contact.peer]), self._clock
+        role = role or (Role.CALLS if self._ends(contact)[0] == self._name else Role.ANSWERS)
+        link, clock = Link(self._context, contact, self._addresses[contact.peer], role), self._clock
         bisect.insort(self._links, link, key=lambda link: link.contact.start_s)
         if any(_is_part_of(contact, whole) for whole in self._cancelled):
             link.cancel()
         if contact.is_booked:
             self._cancel_if_out_of_sight(link)
-        if link.dials:
-            clock.at(contact.start_s - self._context.timeouts.dial_ahead_s, link.dial)
+        if link.dials_from_s < math.inf:
+            clock.at(link.dials_from_s, link.dial)
         clock.at(contact.start_s, partial(self._open, link))
         clock.at(contact.end_s + SKEW_S, partial(self._end, link))
 
@@ -164,7 +165,7 @@ class Radio:
             if contact.is_booked and not is_open:
                 self._cancel_if_out_of_sight(link)
             elif contact.is_booked:
-                if not self._contacts.allows_pass(*self._ends(link), contact.start_s, contact.end_s):
+                if not self._contacts.allows_pass(*self._ends(contact), contact.start_s, contact.end_s):
                     self._end_sooner(link, from_s)
             elif (left := self._left_of(contact)) and is_open and left.start_s <= contact.start_s:
                 self._end_sooner(link, left.end_s)
@@ -175,7 +176,7 @@ class Radio:
                     self._links.remove(link)
                     link.close()
                 if left and all(other.contact != left for other in self._links):
-                    self.point(left)
+                    self.point(left, link.role)
 
     def _end_sooner(self, link: Link, end_s: float) -> None:
         if (end_s := max(end_s, self._clock.now())) < link.contact.end_s:
@@ -188,7 +189,9 @@ class Radio:
         return next((left for left in now if left.peer == contact.peer), None)
 
     def _cancel_if_out_of_sight(self, link: Link) -> None:
-        if not self._contacts.allows_pass(*self._ends(link), link.contact.start_s, link.contact.end_s):
+        if not self._contacts.allows_pass(
+            *self._ends(link.contact), link.contact.start_s, link.contact.end_s
+        ):
             link.cancel()
 
     def transmit(self, peer: str, bundle: Bundle) -> None:
@@ -269,12 +272,18 @@ class Radio:
                     )
 
     def _point_if_heard(self, contact: Contact, added_in: int) -> None:
-        if self._context.core.would_point(added_in, contact) and (left := self._left_of(contact)):
-            self.point(left)
+        """A satellite listens only from a pass's start, since before a restart it may have sent pieces in that pass."""
+        core, left = self._context.core, self._left_of(contact)
+        if left and core.would_point(added_in, contact):
+            may_hail = added_in > FIRST_VERSION and self._fleet.is_station(self._name)
+            self.point(left, Role.HAILS if may_hail else None)
+        elif left and self._started_s < contact.start_s and core.would_answer(contact):
+            self.point(left, Role.LISTENS)
 
-    def _ends(self, link: Link) -> tuple[str, str]:
-        """Return the link's two nodes in the fleet's order, which has the satellite of a pass first."""
-        return (self._name, link.contact.peer) if link.dials else (link.contact.peer, self._name)
+    def _ends(self, contact: Contact) -> tuple[str, str]:
+        """Return the contact's two nodes in the fleet's order, which has the satellite of a pass first."""
+        is_first = self._fleet.index[self._name] < self._fleet.index[contact.peer]
+        return (self._name, contact.peer) if is_first else (contact.peer, self._name)
 
     def _open(self, link: Link) -> None:
         if link not in self._links:
@@ -295,7 +304,7 @@ class Radio:
             link.finish()
 
     def _write_meter(self, link: Link) -> None:
-        a, b = self._ends(link)
+        a, b = self._ends(link.contact)
         csv.writer(self._meter, lineterminator="\n").writerow(
             (a, b, link.contact.start_s, link.control_bytes)
         )

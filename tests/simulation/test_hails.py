@@ -1,0 +1,125 @@
+"""A station hails a satellite that knows none of its passes any more."""
+
+import csv
+from pathlib import Path
+
+import pytest
+
+from overfly.model.contact import Contact
+from tests.new_orbits import Shift
+from tests.simulation.stage import Stage, chain
+from tests.simulation.test_booked_passes import run_to
+from tests.simulation.test_outages import answer, service, take_out
+from tests.simulation.test_passes import _without_crosslinks  # noqa: F401
+from tests.simulation.test_schedules import denial
+from tests.simulation.test_signatures import control_bundles  # noqa: F401
+
+HOUR_S = 3600
+HALF_ORBIT_S = 3550
+MOVED_S = 600
+
+
+def moved_unheard(folder: Path, policy: str = "") -> Stage:
+    """Move satellite 7 by half an orbit, while it is paused for the pass in which it could have heard of that."""
+    move = Shift(300, MOVED_S, {"7": HALF_ORBIT_S})
+    stage = Stage(folder, chain(), shape="no-crosslinks", policy=policy, shifts=[move])
+    stage.run(200)
+    stage.strike("pause", "7", for_s=MOVED_S)
+    run_to(stage, MOVED_S + 300)
+    assert not stage.all("fleet_heard", node="7")
+    return stage
+
+
+def next_pass(stage: Stage, from_s: float = 0) -> Contact:
+    from_s = max(from_s, stage.now_s)
+    return next(c for c in stage.world.contacts.of("7", from_s, from_s + 24 * HOUR_S) if c.start_s >= from_s)
+
+
+def assert_hears_in(stage: Stage, its: Contact) -> None:
+    """The satellite hears in this pass, and its confirmation is back by the end of it."""
+    run_to(stage, its.end_s)
+    assert [its.start_s < heard["t"] for heard in stage.all("fleet_heard", node="7")] == [True]
+    assert "7" not in stage.ground_control.state.behind
+
+
+def recorded_hails(folder: Path) -> list[tuple[str, float]]:
+    with (folder / "record" / "contacts.csv").open() as file:
+        rows = [row for row in csv.DictReader(file) if (row["a"], row["hail"]) == ("7", "1")]
+    assert all(float(row["control_mb"]) > 0 and row["added_s"] for row in rows)
+    return [(row["b"], float(row["start_s"])) for row in rows]
+
+
+@pytest.mark.parametrize("is_triggered", [True, False])
+def test_an_erased_satellite_that_is_far_from_its_first_orbit_is_reached_again(
+    tmp_path: Path, is_triggered: bool
+) -> None:
+    move = Shift(300, 4 * HOUR_S, {"7": HALF_ORBIT_S if is_triggered else 1})
+    stage = Stage(tmp_path, chain(), shape="no-crosslinks", shifts=[move])
+    stage.run(5 * HOUR_S)
+    assert len(stage.all("fleet_heard", node="7")) == 1
+    stage.strike("dropout", "7", for_s=60)
+    stage.run(24 * HOUR_S)
+    assert len(stage.all("fleet_heard", node="7")) > 1
+    stage.keeps_every_promise()
+    assert len(recorded_hails(tmp_path)) == is_triggered
+
+
+@pytest.mark.usefixtures("control_bundles")
+@pytest.mark.parametrize("trouble", ["", "reboot", "dropout", "leader"])
+def test_a_satellite_that_has_missed_word_of_a_move_hears_in_its_next_pass(
+    tmp_path: Path, trouble: str
+) -> None:
+    its = next_pass(stage := moved_unheard(tmp_path))
+    run_to(stage, its.start_s - 900)
+    if trouble == "leader":
+        stage.strike("reboot", *stage.world.fleet.sites, for_s=60)
+    elif trouble:
+        stage.strike(trouble, "7", for_s=60)
+    assert_hears_in(stage, its)
+    run_to(stage, next_pass(stage).end_s)
+    stage.keeps_every_promise()
+    assert recorded_hails(tmp_path) == [(its.peer, its.start_s)]
+
+
+def test_no_station_hails_in_a_denied_pass(tmp_path: Path) -> None:
+    until_s = next_pass(stage := moved_unheard(tmp_path)).end_s
+    for station in stage.world.fleet.stations:
+        denied = denial(stage, "7", station.name, stage.now_s, until_s - stage.now_s)
+        assert answer(stage, service(stage).deny(denied)).code == 201
+    assert_hears_in(stage, its := next_pass(stage, until_s))
+    stage.keeps_every_promise()
+    assert recorded_hails(tmp_path) == [(its.peer, its.start_s)]
+
+
+@pytest.mark.parametrize("is_announced", [True, False])
+def test_a_satellite_that_moves_in_a_long_outage_hears_in_its_first_pass_after_it(
+    tmp_path: Path, is_announced: bool
+) -> None:
+    stage = moved_unheard(tmp_path)
+    its = next_pass(stage, next_pass(stage, 25 * HOUR_S).end_s)
+    for_s = its.start_s - 20 - stage.now_s
+    if is_announced:
+        take_out(stage, "7", stage.now_s + 60, for_s - 60)
+    stage.strike("blackout", "7", for_s=for_s)
+    assert_hears_in(stage, its)
+
+
+def test_a_hail_carries_none_of_the_pieces_that_its_satellite_holds(tmp_path: Path) -> None:
+    """It has the only copy of a product, which it would give to any station."""
+    stage = Stage(tmp_path, chain(), shape="no-crosslinks")
+    captured = stage.until("captured")
+    move = Shift(
+        captured["t"] + 1,
+        captured["t"] + 1,
+        {captured["node"].removeprefix("s-").lstrip("0") or "0": HALF_ORBIT_S},
+    )
+    (folder := tmp_path / "moved").mkdir()
+    stage = Stage(folder, chain(), shape="no-crosslinks", shifts=[move])
+    satellite = stage.until("captured")["node"]
+    stage.strike("blackout", satellite, for_s=900)
+    hail = stage.until("hailed", peer=satellite)
+    assert stage.world.machines[satellite].core.store.jobs
+    run_to(stage, hail["end_s"] + 10)
+    assert not stage.all("stored", **{"from": satellite})
+    stage.keeps_every_promise()
+    assert stage.record("a").status == "delivered"

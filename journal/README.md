@@ -24,6 +24,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [shards in processes](shards-in-processes.md) | slots, epochs and replacing a shard; half the leader's loop, for a quarter more in all |
 | [shards at several sites](shards-at-several-sites.md), [hosts that only plan](hosts-that-only-plan.md) | shards that outlive the sequencer; planners on any number of machines |
 | [new orbits](new-orbits.md) | versions of the fleet, and a contact plan that is mended and not made again |
+| [hails](hails.md) | reaching a satellite that knows none of its passes |
 | [satellites' timelines](satellite-timelines.md) | orbits by when they hold, and work that does not grow with the updates |
 | [joining and leaving](joining-and-leaving.md), [shipping the contact plan](shipping-the-contact-plan.md) | a roster that only grows; each block made once |
 | [a stated fleet file](a-stated-fleet-file.md) | a start changes the fleet only on an operator's word, which hosts carry to the leader |

@@ -1,6 +1,6 @@
 # An erased satellite that is far from its first orbit is out of reach
 
-**Found by** a review of the code (model-run), as K38. It is fixed for restores, and open for a satellite that loses its disk in service.
+**Found by** a review of the code (model-run), as K38. It was first fixed for restores, as below. [Hails](../hails.md) later fixed it for a satellite that loses its disk in service.
 
 **How it shows.** A satellite without crosslinks is moved by half an orbit, and then loses its disk. It is never heard again.
 
@@ -23,6 +23,6 @@ An erased satellite could also listen for any station that hails it. That was no
 
 **The way out** after a dropout is a stop whose fleet file has the current elements.
 
-**Tests.** `test_a_restore_strands_no_satellite_that_is_far_from_its_first_orbit`, on real processes. `tests/known_issues/test_passes.py` has the open case.
+**Tests.** `test_a_restore_strands_no_satellite_that_is_far_from_its_first_orbit`, on real processes.
 
 **Cost.** A restored satellite starts out knowing contacts that do not follow from the fleet file alone, as one that joins does.

@@ -44,7 +44,7 @@ def test_a_run_follows_its_changes(tmp_path: Path) -> None:
 
 
 def test_a_station_hails_a_satellite_without_crosslinks_that_has_moved_unheard(tmp_path: Path) -> None:
-    text = three_site_fleet(tmp_path).read_text() + '\n[[variant]]\nsatellites = ["7"]\nterminals = 0\n'
+    text = three_site_fleet(tmp_path).read_text() + '\n[[variant]]\nsatellites = ["*7"]\nterminals = 0\n'
     fleet, changes = write_changing_fleet(tmp_path, text, [Shift(300, 300, {"7": 2800})])
     summary = play(tmp_path, [Fault(200, "pause", "7", for_s=400)], "--changes", str(changes), fleet=fleet)
     hail = next(one for one in read_record(tmp_path / "out").contacts if one.is_hail and one.a == "7")

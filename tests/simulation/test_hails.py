@@ -13,6 +13,7 @@ from tests.simulation.test_outages import answer, service, take_out
 from tests.simulation.test_passes import _without_crosslinks  # noqa: F401
 from tests.simulation.test_schedules import denial
 from tests.simulation.test_signatures import control_bundles  # noqa: F401
+from tests.swarm.fleets import ALL_SHAPES
 
 HOUR_S = 3600
 HALF_ORBIT_S = 3550
@@ -123,3 +124,15 @@ def test_a_hail_carries_none_of_the_pieces_that_its_satellite_holds(tmp_path: Pa
     assert not stage.all("stored", **{"from": satellite})
     stage.keeps_every_promise()
     assert stage.record("a").status == "delivered"
+
+
+def test_satellites_without_crosslinks_are_hailed_where_others_compete_for_the_antennas(
+    tmp_path: Path,
+) -> None:
+    moved = dict.fromkeys(map(str, range(7, ALL_SHAPES["dense"].satellites, 10)), HALF_ORBIT_S / 2)
+    policy = '[[variant]]\nsatellites = ["*7"]\nterminals = 0'
+    stage = Stage(tmp_path, chain(), shape="dense", policy=policy, shifts=[Shift(300, 300, moved)])
+    stage.run(12 * HOUR_S)
+    assert {event["peer"] for event in stage.all("hailed")} & moved.keys()
+    assert {event["node"] for event in stage.all("fleet_heard")} >= moved.keys()
+    stage.keeps_every_promise()

@@ -145,19 +145,6 @@ def test_a_later_manoeuvre_outlasts_a_refresh_and_a_leader_and_holds_back_neithe
     assert [almanac.elements_at(old, time_s).raan_deg for time_s in (1000, burn_s - 1, burn_s)] == [1, 1, 2]
 
 
-def test_a_large_move_waits_until_a_satellite_without_crosslinks_has_heard(tmp_path: Path) -> None:
-    stage = Stage(
-        tmp_path, chain(), shape="dense", policy='[[variant]]\nsatellites = ["s-00*"]\nterminals = 0'
-    )
-    stage.run(AT_S)
-    moved = [
-        replace(old, mean_anomaly_deg=old.mean_anomaly_deg + 90) for old in stage.world.fleet.satellites[:6]
-    ]
-    answer(stage, service(stage).change_orbits(FleetVersion.of(0, 0, 0, moved), may_wait=True))
-    stage.run(stage.all("fleet_changed")[0]["from_s"] - stage.now_s)
-    assert {event["node"] for event in stage.all("fleet_heard")} >= {one.name for one in moved}
-
-
 def test_old_and_decayed_elements_show_in_the_vitals(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain(), shape="dense", shifts=[Shift(AT_S, AT_S, {"3": 5 * 86_400})])
     stage.run(AT_S - 1)

@@ -3,10 +3,8 @@
 from pathlib import Path
 
 import pytest
-from msgspec.structs import replace
 
 from overfly.ground.sequencer import schedules as book
-from overfly.model.almanac import FleetVersion
 from tests.simulation.stage import Stage, chain, job
 from tests.simulation.test_booked_passes import booking, pointed, run_to
 from tests.simulation.test_outages import answer, service
@@ -74,21 +72,6 @@ def test_a_follower_gets_back_the_passes_that_were_denied_between_two_of_its_pag
     followed = [page.nodes[station] for page in pages if station in page.nodes][-1]
     fresh = schedules(stage, station).nodes[station]
     assert followed == fresh
-
-
-@pytest.mark.parametrize("is_triggered", [True, False])
-def test_a_large_move_waits_for_a_pass_that_takes_place(tmp_path: Path, is_triggered: bool) -> None:
-    stage = Stage(tmp_path, chain(), shape="no-crosslinks")
-    stage.run(300)
-    old = stage.world.fleet.satellites[0]
-    for station in stage.world.fleet.stations if is_triggered else ():
-        denied = denial(stage, old.name, station.name, 400, 4 * HOUR_S)
-        assert answer(stage, service(stage).deny(denied)).code == 201
-    stage.run(HOUR_S)  # Any pass that had begun is over.
-    moved = FleetVersion.of(0, 0, 0, [replace(old, mean_anomaly_deg=old.mean_anomaly_deg + 90)])
-    assert answer(stage, service(stage).change_orbits(moved, may_wait=True)).code in (200, 201)
-    run_to(stage, (stage.all("fleet_changed") or [stage.until("fleet_changed")])[0]["from_s"])
-    assert stage.all("fleet_heard", node=old.name)
 
 
 @pytest.mark.parametrize("is_triggered", [True, False])

@@ -18,9 +18,7 @@ _NAMED = 10
 _SOON = "+1800"
 From = Annotated[
     str | None,
-    typer.Option(
-        "--from", help="A date, mission seconds, or a wait. Without it: +30m, or once all can hear."
-    ),
+    typer.Option("--from", help="A date, mission seconds, or a wait. Without it: +30m."),
 ]
 DryRun = Annotated[bool, typer.Option("--dry-run", help="Only say what would be touched.")]
 

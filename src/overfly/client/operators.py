@@ -85,7 +85,7 @@ class OperatorCalls(JobCalls):
     ) -> OrbitsChanged:
         """Give the fleet the orbits in a file of TLEs, OMMs or OEMs, or in a fleet file, whose name ends in `.toml`.
 
-        With `may_wait`, a satellite without crosslinks hears of a large move first, even if that is after `from_s`.
+        With `may_wait`, the orbits are true already, and wait until `from_s` only so that the satellites hear first.
         """
         if Path(file).suffix.lower() == ".toml":
             return self.change_fleet(file, from_s, dry_run=dry_run, may_wait=may_wait)

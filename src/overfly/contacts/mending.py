@@ -9,13 +9,13 @@ Planning a block again would change most of it, since each choice of a contact f
    where an earlier version had it. So a satellite stays in touch however far it drifts. A node that joins gets
    all its contacts in this way.
 3. A node that leaves keeps its contacts for as long as the plan is published, so that its removal can be put off.
-4. A version that takes a move back *revives* the passes that the move had ended. Its satellite knows of no others.
 
 Trimming takes work only for the satellites that have moved, but adding takes work for all. So not every version adds
 contacts to every block: see `FleetVersion.adds_until_s`.
 
 A trimmed contact lies within the old one, so it takes place even if neither end has heard of the new orbits. An added
-one needs word at both ends. Each battery must be able to pay for it, and be full again within the block.
+one needs word at both ends, or else a pass becomes a hail. Each battery must be able to pay for it, and be full again
+within the block.
 """
 
 import math
@@ -69,7 +69,6 @@ class BlockMender(BlockPlanner):
         table: ContactTable,
         legal_in: int,
         before: Sequence[ContactTable],
-        revived: ContactTable | None,
         *,
         at_once: bool,
     ) -> ContactTable:
@@ -79,7 +78,6 @@ class BlockMender(BlockPlanner):
 
         `before` has the first version's blocks for the `REACH_S` before this one. What later versions have added there
         takes neither terminals nor energy from this block.
-        `revived` is its table in the version that the latest `revives`.
         """
         versions, filled_in = self._almanac.after(legal_in), legal_in
         if at_once:
@@ -90,31 +88,10 @@ class BlockMender(BlockPlanner):
             earlier = reversed(self._almanac.versions[:-1])
             filled_in = next((one.number for one in earlier if self._has_filled(one)), FIRST_VERSION)
         kept = self._trimmed(self._possible(self._rows(table, legal_in)), legal_in, versions)
-        if revived and not at_once:
-            kept = both(kept, self._revived(revived, kept, before))
         if at_once or adds_from(self._version, self._start_s):
             kept = self._filled(kept, filled_in, before)
         # The order must not depend on the version at which the mending was taken up.
         return self._table(Contacts(*(rows[np.lexsort(rows[:, [LANE_B, A, B, START]].T)] for rows in kept)))
-
-    def _revived(self, table: ContactTable, kept: Contacts, before: Sequence[ContactTable]) -> Contacts:
-        """Return the passes that the version's satellites had in an earlier `table`, and that can be had again."""
-        old, repoint = self._rows(table, FIRST_VERSION), self._pass_rules.repoint
-        taken = np.concatenate((kept.passes, kept.openings))
-
-        def is_free(row: Ints) -> bool:
-            shares = taken[:, A] == row[A]
-            shares[: len(kept.passes)] |= (kept.passes[:, [B, LANE_B]] == row[[B, LANE_B]]).all(axis=1)
-            return not any(
-                shares & (taken[:, START] < row[END] + repoint) & (row[START] < taken[:, END] + repoint)
-            )
-
-        own = old.passes[
-            np.isin(old.passes[:, A], [self._roster.index[one] for one in self._version.satellites])
-        ]
-        found = self._possible(Contacts(own[:0], own[[*map(is_free, own)]], own[:0]))
-        found, _ = self._trimmer(self._almanac).trim(found, self._version.satellites, self._start_s)
-        return self._affordable(found, [*before, self._table(kept)]) if self._fleet.power else found
 
     def _has_filled(self, version: FleetVersion) -> bool:
         return adds_from(version, self._start_s) or not publishes(version, self._start_s)

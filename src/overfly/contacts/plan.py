@@ -376,9 +376,7 @@ class ContactPlan:
             if view.almanac.number_at(start_s + self._block_s + self.longest_s) > legal_in:
                 mender = BlockMender(self._first, view.almanac, self._tuning, block, view._bookable_lanes())
                 around = [widened(one, self._first, view.fleet) for one in before]
-                known = self.as_of(version.revives) if version.revives else None
-                revived = widened(known._block(block), known.fleet, view.fleet) if known else None
-                table = mender.mend(table, legal_in, around, revived, at_once=not publishes(version, start_s))
+                table = mender.mend(table, legal_in, around, at_once=not publishes(version, start_s))
             earlier = view
         return table
 

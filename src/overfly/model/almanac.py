@@ -74,8 +74,6 @@ class FleetVersion(Extensible, frozen=True, dict=True):
     """The leaving nodes whose data an operator has given up. This too is filled in later, for ground control alone."""
     is_carried_over: bool = False
     """Whether it has orbits from under an earlier fleet file, which satellites know untold: see `kept_orbits.py`."""
-    revives: int | None = None
-    """If it takes a move back, the version whose passes its satellites get again."""
 
     @classmethod
     def of(
@@ -93,11 +91,7 @@ class FleetVersion(Extensible, frozen=True, dict=True):
     def with_timelines(self, timelines: Mapping[str, Timeline]) -> "FleetVersion":
         """Return this version with these satellites, as far as their timelines lie after its start."""
         cut = {name: since(timelines[name], self.from_s) for name in sorted(timelines)}
-        later = {
-            name: rest
-            for name, own in cut.items()
-            if (rest := own[not (own[0].is_manoeuvre or own[0].may_wait) :])
-        }
+        later = {name: rest for name, own in cut.items() if (rest := own[not own[0].is_manoeuvre :])}
         return replace(
             self, satellites=tuple(cut), orbits=b"".join(own[0].orbit for own in cut.values()), later=later
         )
@@ -126,8 +120,6 @@ class FleetVersion(Extensible, frozen=True, dict=True):
         said = {"version": self.number, "from_s": self.from_s} | said
         if self.later or self.adds_until_s is not None:
             said |= {"later": to_builtins(self.later), "adds_until_s": self.adds_until_s}
-        if self.revives:
-            said["revives"] = self.revives
         if self.nodes:
             said |= {
                 "nodes": to_builtins(self.nodes),
@@ -153,7 +145,6 @@ class FleetVersion(Extensible, frozen=True, dict=True):
             event.get("settled_s"),
             later=convert(event.get("later") or {}, dict[str, Timeline]),
             adds_until_s=event.get("adds_until_s"),
-            revives=event.get("revives"),
         )
 
     @property
@@ -177,8 +168,7 @@ class FleetVersion(Extensible, frozen=True, dict=True):
             (name, float(one.from_s), one.orbit) for name, own in sorted(self.later.items()) for one in own
         ]
         more = [(later, self.adds_until_s)] if later or self.adds_until_s is not None else []
-        revives = [self.revives] if self.revives else []
-        return _hash(self.number, float(self.from_s), self.satellites, self.orbits, *nodes, *more, *revives)
+        return _hash(self.number, float(self.from_s), self.satellites, self.orbits, *nodes, *more)
 
 
 class Manoeuvre(Extensible, frozen=True):

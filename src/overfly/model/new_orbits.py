@@ -36,7 +36,10 @@ class NewOrbits(Table, frozen=True, omit_defaults=True):
     places: dict[str, tuple[Text, Annotated[int, Meta(ge=1, le=65_534)]]] = {}
     """In a cluster, the address of each joining node's host, and the node's first port."""
     may_wait: bool = False
-    """Whether `from_s` may be put off until each satellite without crosslinks can have heard. Without one, it may."""
+    """Whether the orbits are true already, and wait until `from_s` only so that the satellites can hear first.
+
+    A manoeuvre before `from_s` then keeps its time.
+    """
     give_up: tuple[Text, ...] = ()
     """Leaving nodes that are lost for good. They retire without being drained, and whatever only they hold is lost."""
     checksums: dict[str, str] = {}

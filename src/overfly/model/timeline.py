@@ -29,8 +29,6 @@ class Segment(Extensible, frozen=True):
     """Its elements, packed, since every node keeps every version."""
     is_manoeuvre: bool = False
     """Whether an ephemeris has planned it. Elements that begin earlier then leave it in place."""
-    may_wait: bool = False
-    """Whether ground control has chosen its start, and may put that off until the satellite can be told."""
 
 
 Timeline = tuple[Segment, ...]

@@ -25,11 +25,6 @@ class DeniedPasses:
     def cover(self, satellite: str, station: str, start_s: float, end_s: float) -> bool:
         return any(denial.covers(satellite, station, start_s, end_s) for denial in self._at.get(station, ()))
 
-    def forestall(self, satellite: str, station: str, start_s: float, end_s: float) -> bool:
-        """Return whether a pass was denied before it began, so that none of it was flown."""
-        in_time = (denial for denial in self._at.get(station, ()) if denial.at_s < start_s)
-        return any(denial.covers(satellite, station, start_s, end_s) for denial in in_time)
-
     def explain(self, satellite: str, station: str, from_s: float, until_s: float) -> bool:
         """Return whether the two had a denied pass at this time."""
         lately = self._contacts.of(satellite, from_s, until_s) if station in self._at else ()

@@ -495,7 +495,7 @@ class ChangeOrbits(Request, frozen=True):
     later: tuple[FleetVersion, ...] | None = None
     """For an ephemeris, a draft for each later segment. They replace what was planned for the file's satellites."""
     may_wait: bool = False
-    """Whether the version may begin later, so that a satellite without crosslinks can hear of it first."""
+    """Whether the draft speaks of the present, and begins later only so that the satellites can hear first."""
     give_up: tuple[str, ...] = ()
     """The leaving nodes that are to retire with whatever they hold."""
 

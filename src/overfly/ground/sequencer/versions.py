@@ -9,7 +9,6 @@ term, and stands again at once. The next term is built for the new roster, from 
 
 import math
 from collections.abc import Mapping, Sequence
-from contextlib import suppress
 from functools import partial
 
 from msgspec import json
@@ -29,7 +28,6 @@ from overfly.ground.fleet.version_records import (
 )
 from overfly.ground.network.messages import ChangeOrbits
 from overfly.ground.records.writer import FencedWriter
-from overfly.ground.sequencer import manoeuvres
 from overfly.ground.sequencer.draining import ROUND_S, Draining
 from overfly.ground.sequencer.herald import Herald
 from overfly.ground.sequencer.keeper import FleetKeeper
@@ -72,7 +70,7 @@ class Versions:
         ledger: Ledger,
     ) -> None:
         self._host, self._state, self._writer, self._herald, self._jobs = host, state, writer, herald, jobs
-        self._draining, self._is_settling, self._is_watching = draining, False, False
+        self._draining, self._is_settling = draining, False
         self._doubts: LruCache[tuple[float, int], tuple[float, int]] = LruCache(1)
         self._waiting: FleetVersion | None = None
         self._filed: Mapping[str, int] = {}
@@ -145,11 +143,9 @@ class Versions:
         if (almanac := self._state.contacts.almanac).versions or (self._ended and not self.is_carrying_over):
             told = almanac.versions[len(almanac.carried_over) :]
             fresh = sum(self._state.now_s < version.at_s + NOTICE_S for version in told)
-            unsure = (version.follows for version in manoeuvres.that_may_wait(told, self._state.now_s))
-            self._herald.announce(min([almanac.latest - fresh, *unsure]))
+            self._herald.announce(almanac.latest - fresh)
         self._publish_at(self._outlook.due_s)
         self._state.term.spawn(self._settle_all)
-        self._state.term.spawn(self._watch_moves)
         if self._ended or self._on_file():
             self._state.term.spawn(self._take_up_file)
 
@@ -194,25 +190,6 @@ class Versions:
                     (after := Almanac(almanac.versions)).settle(settled_s)
                     await self._commit(self._outlook._replace(almanac=after), {})
         self._is_settling = False
-
-    async def _watch_moves(self) -> None:
-        """Put off each move whose satellite loses the pass on which it was to hear: see `manoeuvres.py`."""
-        if self._is_watching:
-            return
-        self._is_watching, state = True, self._state
-        while any(manoeuvres.that_may_wait(state.contacts.almanac.versions, state.now_s)):
-            await sleep(self._host, ROUND_S)
-            async with self.mutex.held():
-                if not state.term.is_open:
-                    return
-                soonest_s = math.ceil(state.now_s + self._host.publisher.notice_s)
-                outlook = await manoeuvres.put_off(state, self._outlook, self._preparation, soonest_s)
-                if outlook and await self._preparation.is_done_soon(outlook.almanac):
-                    taking_back, _ = outlook.almanac.after(state.contacts.almanac.latest)
-                    if state.now_s + self._host.publisher.notice_s <= taking_back.from_s:
-                        with suppress(Unavailable):  # The next round tries again.
-                            await self._commit(outlook, {})
-        self._is_watching = False
 
     async def change(self, asked: ChangeOrbits, also: dict[str, bytes]) -> Answer:
         """Answer with an `OrbitsChanged`. The new versions are written together with `also`.
@@ -269,10 +246,7 @@ class Versions:
         if draft.number:
             return Update(draft, draft.from_s, asked.later)
         asked_s = now_s if asked.may_wait else max(draft.from_s, now_s)
-        if asked.may_wait:
-            draft = manoeuvres.timed(self._state, draft, self._preparation)
-        else:
-            draft = replace(draft, from_s=float(self._preparation.start_of(draft)))
+        draft = replace(draft, from_s=float(self._preparation.start_of(draft)))
         return Update(draft, asked_s, asked.later, is_timed=not asked.may_wait)
 
     def _answer_again(self, update: Update) -> Answer:
@@ -327,7 +301,6 @@ class Versions:
             self._follow(after.versions)
             self._herald.announce(known)
             self._state.term.spawn(self._settle_all)
-            self._state.term.spawn(self._watch_moves)
         elif after.with_nodes != before.with_nodes:
             self._state.publish(FleetChanged(after.versions))
 

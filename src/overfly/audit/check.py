@@ -13,6 +13,7 @@ from typing import TypeVar
 from overfly.audit.batch import Findings, check_batch, joined_stores
 from overfly.audit.commands import check_added_contacts, check_commands
 from overfly.audit.contacts import check_contacts
+from overfly.audit.denials import check_denied_hails
 from overfly.audit.context import Audit
 from overfly.audit.crossings import Crossings, LinkGroups
 from overfly.audit.executions import check_runs
@@ -91,6 +92,7 @@ def _check_outcomes(audit: Audit, repairs: Repairs, found: list[Findings]) -> Fi
 
 def _check_contacts(audit: Audit) -> Figures:
     check_contacts(audit, audit.orbits)
+    check_denied_hails(audit)
     check_injection(audit)
     check_versions(audit)
     return {"control_tb": sum(contact.control_mb for contact in audit.record.contacts) / 1e6}

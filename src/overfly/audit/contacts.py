@@ -9,7 +9,6 @@ from collections import defaultdict
 import numpy as np
 
 from overfly.audit.context import Audit
-from overfly.audit.denials import check_denied_hails
 from overfly.audit.geometry import (
     Floats,
     Ints,
@@ -51,7 +50,6 @@ def check_contacts(audit: Audit, orbits: Orbits) -> None:
     _check_pointing(audit, crosslinks, link.repoint_s, "terminals")
     _check_pointing(audit, passes, ground.repoint_s, "antennas")
     check_contacts_in_service(audit)
-    check_denied_hails(audit, [contact for contact in passes if contact.is_hail])
 
 
 def _sampled(audit: Audit, contacts: list[Contact]) -> tuple[Ints, Ints, Floats, Ints]:

@@ -8,7 +8,6 @@ from overfly.audit.context import Audit
 from overfly.audit.events import Booked, DenialWithdrawn, Failure, Lost, PassesDenied
 from overfly.audit.job_log import JobLog
 from overfly.audit.outages import DISTURBANCES, STOPS
-from overfly.audit.record import Contact
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
 
@@ -31,8 +30,9 @@ def denial_objection(audit: Audit, log: JobLog, failure: Failure) -> str | None:
     return "names no pass that the job had booked, and that was still denied"
 
 
-def check_denied_hails(audit: Audit, hails: list[Contact]) -> None:
+def check_denied_hails(audit: Audit) -> None:
     """A denial holds from when its station can have heard of it, and a withdrawal from when it can have been made."""
+    hails = [contact for contact in audit.record.contacts if contact.is_hail]
     for denial in (one for one in audit.record.denials if not isinstance(one, DenialWithdrawn)):
         for hail in hails:
             if (

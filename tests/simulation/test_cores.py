@@ -109,7 +109,7 @@ def test_the_world_varies_alike_in_any_number_of_processes(tmp_path: Path) -> No
 def test_booked_passes_open_alike_whichever_processes_their_ends_are_in(tmp_path: Path) -> None:
     spread = record_of(tmp_path / "spread", 0, Processes(2, 0), "crowded")
     assert spread == record_of(tmp_path / "alone", 0, Processes(), "crowded")
-    assert any(not row.endswith(b",") for row in spread["contacts.csv"].splitlines()[1:])
+    assert any(not row.endswith(b",,0") for row in spread["contacts.csv"].splitlines()[1:])
 
 
 def test_a_partition_that_is_killed_ends_the_run_with_an_error(tmp_path: Path) -> None:

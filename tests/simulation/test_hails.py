@@ -136,3 +136,20 @@ def test_satellites_without_crosslinks_are_hailed_where_others_compete_for_the_a
     assert {event["peer"] for event in stage.all("hailed")} & moved.keys()
     assert {event["node"] for event in stage.all("fleet_heard")} >= moved.keys()
     stage.keeps_every_promise()
+
+
+def test_a_satellite_pays_for_a_hail_once(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setitem(ALL_SHAPES, "lone-flight", ALL_SHAPES["flight"]._replace(terminals=0))
+    stage = Stage(tmp_path, chain(), shape="lone-flight", shifts=[Shift(300, 300, {"7": HALF_ORBIT_S})])
+    stage.run(200)
+    stage.strike("blackout", "7", for_s=900)
+    hail = stage.until("hailed", peer="7")
+
+    def booked_s() -> float:
+        loads = stage.world.machines["7"].gauge.read().loads
+        return sum(end_s - start_s for start_s, end_s, *_ in loads if start_s == hail["start_s"])
+
+    assert booked_s() == hail["end_s"] - hail["start_s"]
+    stage.run(20)
+    assert stage.all("fleet_heard", node="7") and booked_s() == 0  # The pass is now in its standing drain.
+    stage.keeps_every_promise()

@@ -13,9 +13,9 @@ from typing import TypeVar
 from overfly.audit.batch import Findings, check_batch, joined_stores
 from overfly.audit.commands import check_added_contacts, check_commands
 from overfly.audit.contacts import check_contacts
-from overfly.audit.denials import check_denied_hails
 from overfly.audit.context import Audit
 from overfly.audit.crossings import Crossings, LinkGroups
+from overfly.audit.denials import check_denied_hails
 from overfly.audit.executions import check_runs
 from overfly.audit.figures import (
     Figures,

@@ -27,7 +27,8 @@ def job_routes(service: JobService) -> APIRouter:
     @routes.post("/v1/quotes")
     async def dry_run(request: Request) -> Response:
         """Ask whether a job fits, and when its product would arrive. Nothing is reserved."""
-        return respond(await awaited(service.quote(await json_body(request), holder_of(request))))
+        job, rehearsed = await json_body(request), request.scope.get("rehearsed")
+        return respond(await awaited(service.quote(job, holder_of(request), rehearsed=rehearsed)))
 
     @routes.get("/v1/jobs/{key}")
     async def status(request: Request, key: str) -> Response:

@@ -25,6 +25,7 @@ from overfly.api.waiting import HAS_LEFT, HEARS, IS_WAITING
 from overfly.ground.network.calls import UNSURE
 from overfly.model.future import Future
 from overfly.model.principal import Principal
+from overfly.model.rehearsal import Rehearsed
 from overfly.model.timeouts import LEADER_WALL_S, POLL_WALL_S
 
 _DISCONNECT = "http.disconnect"
@@ -65,6 +66,7 @@ class _Relayed(TypedDict, total=False):
     turned_away: list[int]
     queued_s: float
     by_link: bool
+    rehearsed: Rehearsed | None
 
 
 def relay_to(path: Path) -> ASGIApp:

@@ -1,33 +1,25 @@
 """Submits the waiting parts of orders, in the way of a batch, as ordinary jobs of their owners."""
 
 import asyncio
-import math
 from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
-from datetime import datetime, timedelta
+from datetime import datetime
 from functools import partial, reduce
 
 from overfly.api.on_behalf import WINDOW, side_by_side
 from overfly.desk import progress
 from overfly.desk.desk import Desk
 from overfly.desk.last_looks import job_in_series, parts_before
+from overfly.desk.rounds import Round
 from overfly.model.errors import Unavailable
 from overfly.model.history import JobHistory
 from overfly.model.job import ErrorBody, JobRecord
-from overfly.model.places import Place, place_of
 from overfly.orders.order import Order, Part
 from overfly.orders.parts import Cut
 from overfly.orders.recipes import job_over
 
-RETRY = timedelta(minutes=5)
-"""How long an order rests after a refusal, unless that says when to come back."""
-
 _Event = Callable[[Order, datetime], Order]
-
-
-def _place_of(cut: Cut) -> Place:
-    return place_of(cut.tiles[0].lat, cut.tiles[0].lon)
 
 
 class _Notes:
@@ -76,49 +68,31 @@ class Submitter:
         return sorted(due, key=lambda order: order.waits_until)
 
     async def submit(self, order: Order) -> None:
-        """Try each waiting part once, unless another has met a limit, or a load at its place, that it would meet too.
-
-        The refusals are written down last, since what follows from one depends on whether other parts are under way.
-        """
-        refusals, notes = dict[int, ErrorBody](), _Notes(self._desk, order.key)
-        is_held_up, must_rest, too_large = False, False, math.inf
-        cuts, crowded = await self._books.area(order), dict[Place, str]()
+        """Play one round of tries at the waiting parts."""
+        cuts, notes, must_rest = await self._books.area(order), _Notes(self._desk, order.key), False
+        tries = Round(cuts)
 
         async def submit_part(part: tuple[int, Cut]) -> None:
-            nonlocal is_held_up, must_rest, too_large
+            nonlocal must_rest
             number, cut = part
             try:
-                size = sum(tile.share for tile in cut.tiles)
-                is_hopeless = is_held_up or size >= too_large or _place_of(cut) in crowded
-                answer = None if is_hopeless else await self._submit_part(order, number, cut, notes)
-                if isinstance(answer, ErrorBody) and answer.limit == "capture_gb":
-                    refusals[number], too_large = answer, min(too_large, size)
-                elif isinstance(answer, ErrorBody):
-                    refusals[number], is_held_up = answer, is_held_up or progress.holds_up_all(answer)
-                    if progress.holds_up_its_place(answer):
-                        crowded[_place_of(cut)] = answer.reason
+                is_worth_it = tries.is_worth_trying(cut)
+                answer = await self._submit_part(order, number, cut, notes) if is_worth_it else None
+                if isinstance(answer, ErrorBody):
+                    tries.note(number, answer)
                 elif isinstance(answer, str):
-                    is_held_up = must_rest = True
+                    tries.is_held_up = must_rest = True
                     notes.add(lambda order, now: progress.held_up(order, answer, now))
                 elif answer:
                     notes.add(self._with_job(answer))
             except Unavailable:
-                is_held_up = True  # A later round finds the rest still waiting.
-
-        def with_refusals(order: Order, now: datetime) -> Order:
-            for place, reason in crowded.items():
-                there = [number for number, cut in enumerate(cuts) if _place_of(cut) == place]
-                order = progress.held_up(order, reason, now, there)
-            for number, refusal in refusals.items():
-                order = progress.with_refusal(order, number, refusal, now)
-            return order
+                tries.is_held_up = True  # A later round finds the rest still waiting.
 
         window = self._windows[order.owner, order.terms.priority]
         await side_by_side(enumerate(cuts), submit_part, window)
-        await notes.write(with_refusals)
-        if refusals or must_rest:
-            wait_s = max((refusal.retry_after_s or 0 for refusal in refusals.values()), default=0)
-            self._rests_until[order.key] = await self._ground.now() + (timedelta(seconds=wait_s) or RETRY)
+        await notes.write(tries.with_refusals)
+        if tries.refusals or must_rest:
+            self._rests_until[order.key] = await self._ground.now() + tries.rest
 
     async def withdraw(self, order: Order) -> None:
         """Find out for good whether each part that was given up in doubt has a job."""

@@ -50,6 +50,11 @@ class Cut(Extensible, frozen=True):
     area_km2: float
 
     @property
+    def share(self) -> float:
+        """How much the camera reads out, in whole tiles."""
+        return sum(tile.share for tile in self.tiles)
+
+    @property
     def tiles_hash(self) -> str:
         return hashlib.sha256(json.dumps(self.tiles).encode()).hexdigest()[:16]
 

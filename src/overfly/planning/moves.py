@@ -92,6 +92,12 @@ class Proposer:
 
     def propose(self, request: PlanRequest) -> Proposal:
         """Plan the job in `request`, and any jobs that make way for it. The ledger is left as it was."""
+        if not (request.supposed or request.ahead_s):
+            return self._propose(request)
+        with self.ledger.covering(request.present_s, request.now_s), self.ledger.supposing(request.supposed):
+            return self._propose(request)
+
+    def _propose(self, request: PlanRequest) -> Proposal:
         match request.moves:
             case Movable(slack_s):
                 return self._survey(request, slack_s)

@@ -21,6 +21,7 @@ from overfly.model.plan import BookedPass, Output
 from overfly.model.ports import Seat
 from overfly.model.preconditions import Precondition
 from overfly.model.principal import Principal
+from overfly.model.rehearsal import Rehearsed
 from overfly.model.timeouts import CALL_WALL_S
 
 _ASKS = "?"
@@ -349,6 +350,7 @@ class DryRun(Request, frozen=True):
     job: Job
     received_s: float
     who: Principal
+    rehearsed: Rehearsed | None = None
 
 
 class Cancel(Request, frozen=True):

@@ -281,7 +281,7 @@ class Sequencer:
     async def answer(self, call: SequencerCall) -> Answer:
         match call:
             case msg.DryRun():
-                return await self.admissions.dry_run(call.job, call.received_s, call.who)
+                return await self.admissions.dry_run(call.job, call.received_s, call.who, call.rehearsed)
             case msg.AskBudgets():
                 return Answer(200, body=self._budgets())
             case msg.GiveUpArchive():

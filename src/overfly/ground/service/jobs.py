@@ -38,6 +38,7 @@ from overfly.model.listing import Changes, Page, Query
 from overfly.model.messages import Run
 from overfly.model.ports import SiteHost
 from overfly.model.principal import Principal
+from overfly.model.rehearsal import Rehearsed
 from overfly.model.timeouts import BEAT_WALL_S, HUNG_WALL_S, LEADER_WALL_S, ROUND_WALL_S
 
 DATED_WALL_S = HUNG_WALL_S
@@ -123,10 +124,12 @@ class JobService:
         return answer_repeat(record, job, who) if record else UNSURE
 
     @answered
-    async def quote(self, raw: object, who: Principal, wall_s: float = LEADER_WALL_S) -> Quote | Answer:
+    async def quote(
+        self, raw: object, who: Principal, wall_s: float = LEADER_WALL_S, rehearsed: Rehearsed | None = None
+    ) -> Quote | Answer:
         """Return the schedule that the job would get, as a dry run. Its key may be in use, and nothing is reserved."""
         received_s, job = self._host.now(), parse_job(raw, self.fleet)
-        answer = await self._calls.ask_leader(wall_s, DryRun, job, received_s, who)
+        answer = await self._calls.ask_leader(wall_s, DryRun, job, received_s, who, rehearsed)
         return answer.quote or answer
 
     @answered

@@ -73,7 +73,7 @@ class AnalystLimits:
         self, clock: Clock, fleet: Fleet, usage: Usage, sky: Sky, workers: Callable[[], int]
     ) -> None:
         self._clock, self._fleet, self._usage, self._workers = clock, fleet, usage, workers
-        self._fair_share = FairShare(fleet, usage, sky)
+        self._sky, self._fair_share = sky, FairShare(fleet, usage, sky)
         self._queues: dict[str, _Queue] = {}
         """The queue of each analyst who has a submission without an answer."""
         self._open_dry_runs = Counter[str]()
@@ -104,11 +104,17 @@ class AnalystLimits:
             self._usage.count(who.owner, job)
 
     async def dry_run(
-        self, who: Principal, job: Job, received_s: float, quote: Callable[[float], Awaitable[Answer]]
+        self,
+        who: Principal,
+        job: Job,
+        received_s: float,
+        quote: Callable[[float], Awaitable[Answer]],
+        supposed: Callable[[], Usage] | None = None,
     ) -> Answer:
         """Wait in the queue of dry runs, and return the result of `quote`.
 
-        Raise `OverLimit` if submitting the job would exceed the analyst's quota or fair share.
+        Raise `OverLimit` if submitting the job would exceed the analyst's quota or fair share. A rehearsal gives
+        the usage that is `supposed`.
         """
         if who.quota is None:
             return await quote(await self._start_of(job, received_s))
@@ -118,7 +124,7 @@ class AnalystLimits:
         try:
             start_s = await self._start_of(job, received_s)
             async with self._dry_runs:
-                await self._check(who.owner, who.quota, job, start_s)
+                await self._check(who.owner, who.quota, job, start_s, supposed)
                 return await quote(start_s)
         finally:
             self._open_dry_runs[who.owner] -= 1
@@ -127,7 +133,9 @@ class AnalystLimits:
         """Work out a job's start. That may be costly, so it comes after the limits on an analyst's requests."""
         return start_in_turns(job, self._fleet.epoch, received_s, self._clock)
 
-    async def _check(self, name: str, quota: Quota, job: Job, start_s: float) -> None:
+    async def _check(
+        self, name: str, quota: Quota, job: Job, start_s: float, supposed: Callable[[], Usage] | None = None
+    ) -> None:
         """Raise `OverLimit` if the job would exceed a limit. Each check has a turn of the loop to itself."""
         async with self._checks:
             await next_turn(self._clock)
@@ -136,16 +144,17 @@ class AnalystLimits:
                 for key in keys[:_TALLIES_PER_TURN]:
                     self._usage.tally(key)
                 await next_turn(self._clock)
-        usage = self._usage
+        usage = supposed() if supposed else self._usage
+        shares = FairShare(self._fleet, usage, self._sky) if supposed else self._fair_share
         _check_quota(name, quota, usage.data_of(job) / 1000, usage.jobs[name], usage.data_mb[name] / 1000)
-        if quota.has_share_of_storage and not self._fair_share.has_storage_for(name):
+        if quota.has_share_of_storage and not shares.has_storage_for(name):
             raise OverLimit(
                 "fair_share",
                 f"over your fair share: your jobs under way have {usage.data_mb[name] / 1000:,.0f} GB of data, and "
                 "the satellites' storage would leave less than that for other analysts. Wait for a job to end, cancel "
                 f"one, or ask an operator for `overfly token quota {name} --capture-gb N`",
             )
-        if share := self._fair_share.exhausted_share(name, job, max(start_s, self._clock.now())):
+        if share := shares.exhausted_share(name, job, max(start_s, self._clock.now())):
             raise OverLimit(
                 "fair_share",
                 f"over your fair share: {share}. Submit it again once some of your jobs are delivered, "

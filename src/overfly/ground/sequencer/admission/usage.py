@@ -4,7 +4,8 @@ Nothing is stored for this. A new leader adds up the jobs that it reads from the
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
+from operator import add
 from typing import NamedTuple
 
 import numpy as np
@@ -195,3 +196,40 @@ class Usage:
             if fleet.is_station(node):
                 sizes[node] += size_of.get(output, 0)
         return sizes
+
+
+class SupposedUsage(Usage):
+    """The `real` totals, as they would be with some more jobs. It changes nothing in them."""
+
+    def __init__(self, real: Usage) -> None:
+        super().__init__(real._fleet, real._ledger)
+        self._real = real
+
+    def suppose(self, owner: str, job: Job, plan: Plan) -> None:
+        self.count(owner, job)
+        self._untallied[job.key] = owner, plan
+        self.tally(job.key)
+
+    def take_back(self, key: str) -> None:
+        self.forget(key)
+        self.discount(key)
+
+    def count_all_but(self, ended: Container[str]) -> None:
+        """Count the real jobs and the supposed ones against the quotas, but for those that will have `ended`."""
+        self.jobs, self.data_mb = Counter(), Counter()
+        for key, (owner, data_mb) in (self._real._counted | self._counted).items():
+            if key not in ended:
+                self.jobs[owner] += 1
+                self.data_mb[owner] += data_mb
+        self.all_data_mb = self.data_mb.total()
+
+    def has_reserved(self, owner: str) -> bool:
+        return super().has_reserved(owner) or self._real.has_reserved(owner)
+
+    def of_pool(self, owner: str, pool: int, start_s: float, span_s: int) -> Use:
+        asked = owner, pool, start_s, span_s
+        return Use(*map(add, super().of_pool(*asked), self._real.of_pool(*asked)))
+
+    def of_cameras(self, owner: str, windows: Iterable[tuple[int, float, float]]) -> Use:
+        asked = owner, list(windows)
+        return Use(*map(add, super().of_cameras(*asked), self._real.of_cameras(*asked)))

@@ -14,7 +14,7 @@ from overfly.desk.catalogue.api import _area_of, _Asked
 from overfly.model.errors import InputError
 from overfly.orders.geojson import parts_of
 from overfly.orders.order import AreaFile
-from tests.desk.test_worker import BOX, cut, write_area
+from tests.desk.test_worker import BOX, cut, write_area, write_two_sites, zipped
 from tests.desk.test_worker import ask as ask
 
 
@@ -51,6 +51,68 @@ def kml(*shapes, encoding="utf-8"):
 )
 def test_every_shape_of_a_kml_file_is_ordered_and_no_other(ask, file, corners):
     assert sorted(part.bbox[:2] for part in cut(ask, area_file=file)) == corners
+
+
+@pytest.mark.parametrize(
+    ("declared", "real"),
+    [
+        ("utf-16", "utf-8"),
+        ("utf-8", "utf-16"),
+        ("utf-8", "cp1251"),
+        ("Shift_JIS", "shift_jis"),
+        ("ANSI", "gbk"),
+    ],
+)
+def test_a_kml_file_is_read_whatever_its_names_are_written_in(ask, declared, real):
+    field = "<ExtendedData><Поле>Лужа</Поле></ExtendedData>"
+    text = f'<?xml version="1.0" encoding="{declared}"?><kml>{field}{point("4,52")}</kml>'
+    assert [part.bbox[:2] for part in cut(ask, area_file=AreaFile("a.kml", text.encode(real)))] == [(4, 52)]
+
+
+def test_a_dash_of_a_code_page_is_not_dropped_from_a_number(ask):
+    with pytest.raises(InputError, match="has the position"):
+        cut(ask, area_file=kml(point("4,\N{EN DASH}52"), encoding="windows-1252"))
+
+
+def link(href):
+    return f"<NetworkLink><Link><href>{href}</href></Link></NetworkLink>"
+
+
+def test_links_within_a_kmz_file_are_followed(ask):
+    files = {
+        "doc.kml": kml(link("layers/a b.kml"), link("./layers/%C3%AE.kml")),
+        "layers/a b.kml": kml(point("4,52"), link("../more.kml")),
+        "layers/î.kml": kml(point("6,52")),
+        "more.kml": kml(point("8,52")),
+        "style/style.kml": kml(),
+    }
+    parts = cut(ask, area_file=zipped({name: file.data for name, file in files.items()}))
+    assert [part.bbox[:2] for part in parts] == [(4, 52), (6, 52), (8, 52)]
+
+
+@pytest.mark.parametrize(
+    ("first", "said"),
+    [(link("b.kml") + link("lost.kml"), "network link"), (point("4,52"), "more than one .kml")],
+)
+def test_the_files_of_an_archive_must_make_one_whole(ask, first, said):
+    with pytest.raises(InputError, match=said):
+        cut(ask, area_file=zipped({"a.kml": kml(first).data, "b.kml": kml(point("6,52")).data}))
+
+
+@pytest.mark.parametrize("name", ["a.gpkg", "a.shp"])
+def test_a_row_without_a_shape_is_passed_over(ask, tmp_path, name):
+    shapes = np.array([None, shapely.box(*BOX).wkb, None], object)
+    pyogrio.raw.write(path := tmp_path / name, shapes, [], [], crs="EPSG:4326", geometry_type="Polygon")
+    assert [part.bbox for part in cut(ask, **area_field(path))] == [BOX]
+
+
+def test_a_damaged_shape_of_a_geopackage_is_not_passed_over(ask, tmp_path):
+    with closing(sqlite3.connect(path := write_two_sites(tmp_path / "a.gpkg"))) as file, file:
+        for (trigger,) in file.execute("SELECT name FROM sqlite_master WHERE type = 'trigger'").fetchall():
+            file.execute(f'DROP TRIGGER "{trigger}"')
+        file.execute("UPDATE a SET geom = substr(geom, 1, 12) WHERE fid = 1")
+    with pytest.raises(InputError, match="export it again"):
+        cut(ask, **area_field(path))
 
 
 @pytest.mark.parametrize("holder", ["ExtendedData", "Metadata"])

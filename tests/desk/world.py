@@ -75,9 +75,15 @@ class World:
             return self.holders
 
         async def period(
-            schedule: str, starts: datetime, time: datetime, _: str, *, may_have_begun: bool = False
+            schedule: str,
+            starts: datetime,
+            time: datetime,
+            _: str,
+            *,
+            may_have_begun: bool = False,
+            zone: str,
         ) -> Period | None:
-            return first_period(schedule, starts, time, may_have_begun=may_have_begun)
+            return first_period(schedule, starts, time, may_have_begun=may_have_begun, zone=zone)
 
         async def cut(asked: OrderRequest, _: str) -> list[Cut]:
             return cuts_for(asked)

@@ -74,7 +74,7 @@ def test_a_dry_run_says_which_steps_would_run_at_a_station(tmp_path: Path) -> No
     quote = stage.world.machines["oregon"].core.service.quote(two_tiles("b"), FIRST_OPERATOR)
     stage.run(60)
     [station] = quote.result().stations
-    assert f"at the station {station}: join, diff" in quote_line(quote.result())
+    assert f"at the station {station}: join, diff" in quote_line(quote.result(), stage.world.fleet.epoch)
 
 
 @pytest.mark.parametrize("kind", ["reboot", "dropout", "rollback", "pause", "isolate"])

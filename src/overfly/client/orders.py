@@ -68,9 +68,12 @@ class OrderCalls(ProductCalls):
         resolution_m: float | None = None,
         schedule: str | None = None,
         starts: datetime | None = None,
+        zone: str | None = None,
     ) -> OrderQuote:
         """Do a dry run of `place_order`, or with a `schedule` of `place_standing_order`."""
-        timing = {} if schedule is None else {"schedule": schedule, "starts": starts}
+        timing = (
+            {} if schedule is None else {"schedule": schedule, "starts": starts} | _zone_field(starts, zone)
+        )
         body = msgspec.json.encode(_request(recipe, area, terms, width_km, resolution_m) | timing)
         return decoded(OrderQuote, self._call("POST", "/v1/order-quotes", body, read_s=2 * HUNG_WALL_S))
 
@@ -134,15 +137,19 @@ class OrderCalls(ProductCalls):
         terms: Terms = DEFAULT_TERMS,
         *,
         starts: datetime | None = None,
+        zone: str | None = None,
         width_km: float | None = None,
         resolution_m: float | None = None,
     ) -> StandingOrder:
-        """Order an area once in each period of an RRULE, such as "FREQ=DAILY;COUNT=7", which begins at `starts`."""
+        """Order an area once in each period of an RRULE, such as "FREQ=DAILY;COUNT=7", which begins at `starts`.
+
+        Its days and hours are those of `zone`, such as "Europe/Athens", or else of the time zone that `starts` has.
+        """
         fields = _request(recipe, area, terms, width_km, resolution_m) | {
             "schedule": schedule,
             "starts": starts,
         }
-        return self._place(StandingOrder, _STANDING, recipe, fields)
+        return self._place(StandingOrder, _STANDING, recipe, fields | _zone_field(starts, zone))
 
     def standing_order(self, key: str) -> StandingOrder:
         return self._ask(StandingOrder, "GET", _at(_STANDING, key))
@@ -153,9 +160,11 @@ class OrderCalls(ProductCalls):
     def edit_standing_order(self, key: str, *, area: object = None, **changes: object) -> StandingOrder:
         """Change a standing order from its next period on.
 
-        `changes` may have `paused`, `schedule`, `starts`, `width_km`, `resolution_m`, and any field of `Terms`.
+        `changes` may have `paused`, `schedule`, `starts`, `zone`, `width_km`, `resolution_m`, and any field of `Terms`.
         """
-        fields = changes | ({} if area is None else area_field(area))
+        fields = (
+            _zone_field(changes.get("starts"), None) | changes | ({} if area is None else area_field(area))
+        )
         return self._ask(StandingOrder, "PATCH", _at(_STANDING, key), msgspec.json.encode(fields))
 
     def cancel_standing_order(self, key: str) -> StandingOrder:
@@ -230,6 +239,13 @@ def _request(
         | area_field(area)
         | {"recipe": recipe, "width_km": width_km, "resolution_m": resolution_m}
     )
+
+
+def _zone_field(starts: object, zone: str | None) -> dict[str, object]:
+    """JSON would keep only the offset of a time that has a named zone, and so lose its summer time."""
+    if zone is None and isinstance(starts, datetime):
+        zone = getattr(starts.tzinfo, "key", None)
+    return {} if zone is None else {"zone": zone}
 
 
 def area_field(area: object) -> dict[str, object]:

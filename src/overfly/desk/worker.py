@@ -17,6 +17,7 @@ from overfly.orders.geojson import parts_of
 from overfly.orders.limited_worker import LimitedWorker, Limits, answer_requests
 from overfly.orders.order import OrderRequest, Period
 from overfly.orders.parts import Cut, cut_into_parts, widened
+from overfly.orders.zones import UTC_OFFSET
 
 LIMITS = Limits(cpu_s=6.0, memory_mb=1024)
 _KEPT_AREAS = 16
@@ -32,6 +33,7 @@ class _FirstPeriod(Message, frozen=True):
     starts: datetime
     time: datetime
     may_have_begun: bool
+    zone: str
 
 
 class Worker(LimitedWorker):
@@ -53,10 +55,17 @@ class Worker(LimitedWorker):
             return cuts
 
     async def first_period(
-        self, schedule: str, starts: datetime, time: datetime, by: str, *, may_have_begun: bool = False
+        self,
+        schedule: str,
+        starts: datetime,
+        time: datetime,
+        by: str,
+        *,
+        may_have_begun: bool = False,
+        zone: str = UTC_OFFSET,
     ) -> Period | None:
         too_hard = "schedule: its next date takes too long to find; simplify it, or give a later `starts`"
-        found = await self._ask(_FirstPeriod(schedule, starts, time, may_have_begun), by, too_hard)
+        found = await self._ask(_FirstPeriod(schedule, starts, time, may_have_begun, zone), by, too_hard)
         return msgspec.convert(found, Period) if found else None
 
 
@@ -76,7 +85,11 @@ def _work(cpu_s: str, memory_mb: str) -> None:
 def _result_of(request: _Cut | _FirstPeriod) -> object:
     if isinstance(request, _FirstPeriod):
         return first_period(
-            request.schedule, request.starts, request.time, may_have_begun=request.may_have_begun
+            request.schedule,
+            request.starts,
+            request.time,
+            may_have_begun=request.may_have_begun,
+            zone=request.zone,
         )
     return cuts_for(msgspec.json.decode(request.request, type=OrderRequest))
 

@@ -3,8 +3,11 @@
 GDAL's drivers cannot be held to that: they keep only the last of repeated elements, and read a mistyped number as 0.
 """
 
+import json
+import posixpath
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
+from urllib.parse import unquote
 from xml.etree.ElementTree import Element, TreeBuilder
 from xml.parsers import expat
 
@@ -20,17 +23,40 @@ _DATA_FIELDS = "ExtendedData", "Metadata"
 """These hold the author's own elements, which may have any name."""
 
 
-def shapes_in_kml(data: bytes) -> Iterator[BaseGeometry]:
-    """Yield the shapes, in degrees. Pictures and data fields are no shapes, and a mere note has none."""
+def shapes_in_kml(files: Mapping[str, bytes]) -> list[BaseGeometry]:
+    """Return the shapes of a KML file, in degrees. The other `files` are those of its archive, to which it may link."""
+    shapes, linked, with_ground = [], set(), set()
+    for name, data in files.items():
+        for found in _contents(data):
+            with_ground.add(name)
+            if isinstance(found, BaseGeometry):
+                shapes.append(found)
+            else:
+                linked.add(_target(found, name, files))
+    if len(with_ground - linked) > 1:
+        raise InputError("area_file: holds more than one .kml file; give one at a time")
+    return shapes
+
+
+def _target(link: Element, source: str, files: Mapping[str, bytes]) -> str:
+    href = link.findtext("*/href", "").strip()
+    for written in (href, unquote(href)):
+        if (name := posixpath.normpath(posixpath.join(posixpath.dirname(source), written))) in files:
+            return name
+    raise _refusal(
+        link, "is a network link, which is followed only within a KMZ file; save its shapes in the file"
+    )
+
+
+def _contents(data: bytes) -> Iterator[BaseGeometry | Element]:
+    """Yield the shapes and the network links. Pictures and data fields are no shapes, and a mere note has none."""
     unread = [root := _tree(data)]
     if root.tag not in ("kml", "Document", "Folder", "Placemark"):
         raise _refusal(root, "does not begin a KML file; export it as KML")
     while unread:
         match (element := unread.pop()).tag:
             case "NetworkLink":
-                raise _refusal(
-                    element, "is a network link, which is never followed; save its shapes in the file"
-                )
+                yield element
             case "Point":
                 yield from map(shapely.Point, _positions(element))
             case "LineString":
@@ -52,7 +78,12 @@ def shapes_in_kml(data: bytes) -> Iterator[BaseGeometry]:
 
 
 def _tree(data: bytes) -> Element:
-    """Return the elements without their prefixes, which files often leave undeclared. Each has its `line`."""
+    """Return the elements without their prefixes, which files often leave undeclared. Each has its `line`.
+
+    Shapes are written in ASCII, so the declared encoding, which is often wrong, does not matter. Any byte that is not
+    Unicode becomes a letter, which may stand in a name and spoils a number.
+    """
+    text = data.decode(json.detect_encoding(data), "replace").replace("\N{REPLACEMENT CHARACTER}", "x")
     builder, parser = TreeBuilder(), expat.ParserCreate()
     parser.StartElementHandler = lambda tag, _: builder.start(
         tag.rpartition(":")[2], {"line": str(parser.CurrentLineNumber)}
@@ -60,9 +91,9 @@ def _tree(data: bytes) -> Element:
     parser.EndElementHandler = lambda tag: builder.end(tag.rpartition(":")[2])
     parser.CharacterDataHandler = builder.data
     try:
-        parser.Parse(data, True)
-    except (expat.ExpatError, LookupError, ValueError) as error:
-        raise InputError(f"area_file: cannot be read as XML ({error}); export it again, in UTF-8") from None
+        parser.Parse(text, True)
+    except expat.ExpatError as error:
+        raise InputError(f"area_file: cannot be read as XML ({error}); export it again") from None
     return builder.close()
 
 

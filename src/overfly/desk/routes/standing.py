@@ -19,6 +19,7 @@ from overfly.model.errors import InputError, Refused, Unavailable
 from overfly.model.principal import Principal
 from overfly.orders.order import Order, Period, StandingOrder, StandingRequest
 from overfly.orders.parts import Cut, cut_again
+from overfly.orders.zones import UTC_OFFSET, is_offset, offset_of
 
 MAX_STANDING_ORDERS = 100
 CALLS = {
@@ -58,6 +59,7 @@ def standing_routes(desk: Desk) -> APIRouter:
             starts,
             first,
             width_km=asked.width_km,
+            zone=_zone(asked),
         )
         await requests.require_waiting(request)
         while not (old := requests.repeated(desk, StandingOrder, key, fingerprint, who)):
@@ -142,14 +144,29 @@ async def _beginning(
     desk: Desk, asked: StandingRequest, now: datetime, who: Principal
 ) -> tuple[datetime, Period]:
     starts = asked.starts or now.replace(second=0)
-    return starts, await _first_period(desk, asked.schedule, starts, now, who, may_have_begun=True)
+    return starts, await _first_period(
+        desk, asked.schedule, starts, _zone(asked), now, who, may_have_begun=True
+    )
+
+
+def _zone(asked: StandingRequest) -> str:
+    if asked.zone is not None:
+        return asked.zone
+    return offset_of(asked.starts) if asked.starts else UTC_OFFSET
 
 
 async def _first_period(
-    desk: Desk, schedule: str, starts: datetime, now: datetime, who: Principal, *, may_have_begun: bool
+    desk: Desk,
+    schedule: str,
+    starts: datetime,
+    zone: str,
+    now: datetime,
+    who: Principal,
+    *,
+    may_have_begun: bool,
 ) -> Period:
     if first := await desk.worker.first_period(
-        schedule, starts, now, who.name, may_have_begun=may_have_begun
+        schedule, starts, now, who.name, may_have_begun=may_have_begun, zone=zone
     ):
         return first
     raise InputError(f"schedule: has no period left, since by this fleet's clock it is {now.isoformat()}")
@@ -169,6 +186,7 @@ async def _edited(
         "recipe": old.recipe,
         "schedule": old.schedule,
         "starts": old.starts,
+        "zone": None if is_offset(old.zone) and changes.get("starts") else old.zone,
         "paused": old.status == "paused",
         "width_km": old.width_km,
     }
@@ -182,7 +200,11 @@ async def _edited(
         if not cuts and terms.tile_mb > old.terms.tile_mb:
             cuts = cut_again(ground, terms.tile_mb)
     new = replace(old, status="paused" if asked.paused else "active", terms=terms, width_km=asked.width_km)
-    if (timing := (asked.schedule, asked.starts or old.starts)) != (old.schedule, old.starts):
+    if (timing := (asked.schedule, asked.starts or old.starts, _zone(asked))) != (
+        old.schedule,
+        old.starts,
+        old.zone,
+    ):
         first = await _first_period(desk, *timing, now, who, may_have_begun=False)
-        new = replace(new, schedule=timing[0], starts=timing[1], next=first)
+        new = replace(new, schedule=timing[0], starts=timing[1], zone=timing[2], next=first)
     return new, cuts

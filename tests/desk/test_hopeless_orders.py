@@ -5,8 +5,9 @@ from datetime import timedelta
 import httpx
 import pytest
 
-from overfly.model.job import ErrorBody, Job
+from overfly.model.job import ErrorBody, Job, Quote
 from overfly.model.principal import Principal
+from overfly.model.rehearsal import Rehearsed
 from overfly.orders.order import Order
 from tests.desk.test_clerk import NO_ROOM, played
 from tests.desk.test_edits import ask
@@ -50,3 +51,19 @@ async def test_an_order_is_refused_if_its_jobs_cannot_wait_for_their_window() ->
     with pytest.raises(httpx.HTTPStatusError, match="409"):
         await ask(world, "POST", "/v1/orders", **ORDER, window=window)
     assert not world.books.all(Order)
+
+
+@played
+async def test_a_dry_run_begins_again_if_its_leader_is_lost(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def rehearse(job: Job, _: Principal, rehearsed: Rehearsed) -> Quote | None:
+        fitted.append(rehearsed.fitted)
+        return None if len(fitted) == 2 else Quote(0, 9000, 60, 600, 900, ())
+
+    async def cloud_chances(_: object) -> list[float]:
+        return []
+
+    world, fitted = World(), list[int]()
+    monkeypatch.setattr(world, "rehearse", rehearse)
+    monkeypatch.setattr(world, "cloud_chances", cloud_chances, raising=False)
+    await ask(world, "POST", "/v1/order-quotes", **ORDER | {"area": [0, 0, 1.5, 0.1]})
+    assert fitted == [0, 1, 0, 1, 2]

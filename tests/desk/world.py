@@ -24,6 +24,7 @@ from overfly.model.history import JobHistory, PlacedStep
 from overfly.model.job import UNDER_WAY, ErrorBody, Job, JobRecord
 from overfly.model.listing import Change, Changes
 from overfly.model.principal import Principal
+from overfly.model.rehearsal import Rehearsed
 from overfly.orders.order import OrderRequest, Period
 from overfly.orders.parts import Cut
 from overfly.orders.webhook import Webhook
@@ -202,6 +203,9 @@ class World:
 
     async def quote(self, job: Job, who: Principal) -> ErrorBody:
         return ErrorBody("no room", refused=True)
+
+    async def rehearse(self, job: Job, who: Principal, _: Rehearsed) -> ErrorBody:
+        return await self.quote(job, who)
 
     async def cancel(self, key: str, owner: str, by: str | None) -> None:
         await self.call(

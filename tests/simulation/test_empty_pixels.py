@@ -21,22 +21,30 @@ from tests.simulation.stage import Stage, chain, job
 from tests.swarm.jobs import Json
 
 
-def between_specks(*steps: tuple[str, ...]) -> Json:
+def between_specks(*steps: tuple[str, ...], side: float = 0.0002) -> Json:
     """Its two captures are 20 m across and 300 km apart, so each step that joins them has the most empty pixels."""
     made = job("a", ("p", "capture"), ("q", "capture"), *steps, size_mb=100)
     for step, (lon, lat) in zip(made["steps"], ((20, 10), (22, 12)), strict=False):
-        step |= {"lat": lat, "lon": lon, "outline": [[[lon, lat], [lon + 0.0002, lat], [lon, lat + 0.0002]]]}
+        step |= {"lat": lat, "lon": lon, "outline": [[[lon, lat], [lon + side, lat], [lon, lat + side]]]}
     return made | {"deadline_s": 40_000}
 
 
 @pytest.mark.parametrize(("mosaics", "code"), [(1, 201), (12, 409)])
 def test_a_job_may_join_far_tiles_only_a_few_times(tmp_path: Path, mosaics: int, code: int) -> None:
     names = [f"m{number}" for number in range(mosaics)]
-    asked = between_specks(*((name, "mosaic", "p", "q") for name in names), ("last", "change", *names))
+    joins = ((name, "mosaic", "p", "q") for name in names)
+    asked = between_specks(*joins, ("last", "change", *names), side=0.00125)  # Each has just under the most.
     stage = Stage(tmp_path, chain("other"))
     stage.until("booked")
     answer = stage.ask(stage.leader(), "submit", "a", asked)
     assert (answer.code, "empty pixels" in (answer.reason or "")) == (code, code == 409)
+
+
+def test_a_job_that_would_lose_its_resolution_is_refused(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain("other"))
+    stage.until("booked")
+    answer = stage.ask(stage.leader(), "submit", "a", between_specks(("m", "mosaic", "p", "q"), side=0.001))
+    assert answer.code == 409 and "'m' would lose its resolution" in (answer.reason or "")
 
 
 def test_the_empty_pixels_that_a_step_reads_count_though_its_own_output_has_none(tmp_path: Path) -> None:

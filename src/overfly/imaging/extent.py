@@ -39,8 +39,22 @@ def extent_of(windows: Sequence[Bounds]) -> Extent:
     return Extent(ground, box.ground > _SPARSE_FROM * ground)
 
 
-def empty_pixels(job: Job, fleet: Fleet) -> Iterator[float]:
-    """Yield about how many empty pixels each step of `job` goes over, in its output or else in its inputs."""
+def empty_per_pixel(windows: Sequence[Bounds]) -> float:
+    """Return how many empty pixels a step that joins these windows has for each that shows ground."""
+    ground = extent_of(windows).ground
+    return max(union(windows).ground / ground - 1, 0) if ground else 0
+
+
+class EmptyPixels(NamedTuple):
+    step: str
+    own: float
+    """How many its output needs to keep its resolution."""
+    gone_over: float
+    """How many it goes over, in its output or else in its inputs."""
+
+
+def empty_pixels(job: Job, fleet: Fleet) -> Iterator[EmptyPixels]:
+    """Yield about how many empty pixels each step of `job` has."""
     sizes_mb, pixels_per_mb = output_sizes_mb(job, fleet), 1e6 / fleet.settings.byte_scale / BANDS
     behind: dict[str, frozenset[Bounds]] = {}
     empty_for_each: dict[frozenset[Bounds], float] = {}
@@ -49,8 +63,8 @@ def empty_pixels(job: Job, fleet: Fleet) -> Iterator[float]:
         own = frozenset([window_of(step)] if step.op == CAPTURE else [])
         windows = behind[step.id] = own.union(*(behind[source] for source in step.inputs))
         if windows not in empty_for_each:
-            ground, is_sparse = extent_of(list(windows))
-            empty_for_each[windows] = union(list(windows)).ground / ground - 1 if ground and is_sparse else 0
-        empty[step.id] = min(sizes_mb[step.id] * pixels_per_mb * empty_for_each[windows], MAX_EMPTY_PIXELS)
+            empty_for_each[windows] = empty_per_pixel(list(windows))
+        needed = sizes_mb[step.id] * pixels_per_mb * empty_for_each[windows]
+        empty[step.id] = min(needed, MAX_EMPTY_PIXELS) if 1 + empty_for_each[windows] > _SPARSE_FROM else 0
         written = empty[step.id] * (len(step.inputs) if step.op in _ONCE_FOR_EACH_INPUT else 1)
-        yield max(written, sum(empty[source] for source in step.inputs))
+        yield EmptyPixels(step.id, needed, max(written, sum(empty[source] for source in step.inputs)))

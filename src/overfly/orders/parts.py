@@ -8,15 +8,13 @@
 import hashlib
 import json
 import math
-from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 import shapely
 from shapely.geometry.base import BaseGeometry
 
-from overfly.imaging.camera import window_of
-from overfly.imaging.grid import KM_PER_DEG, lon_stretch, union, wrap_lon
+from overfly.imaging.grid import KM_PER_DEG, lon_stretch, wrap_lon
 from overfly.model.codec import Extensible
 from overfly.model.errors import InputError
 from overfly.orders.areas import (
@@ -62,18 +60,26 @@ class Cut(Extensible, frozen=True):
 def cut_into_parts(shapes: list[BaseGeometry], tile_mb: float = TILE_MB) -> list[Cut]:
     """Return the parts that cover some points, lines and polygons. It stops as soon as they are past a limit."""
     groups, count = [], 0
-    for group in _groups(on_one_side(shapes), _side(tile_mb)):
+    for group in _groups(on_one_side(shapes), side_of_part(tile_mb)):
         groups.append((group, tiles := whole_tiles(group)))
         _check_size(count := count + len(tiles), len(groups))
+    cuts = within_limits(
+        cut for group, tiles in groups for cut in _cuts(group, tiles, _USUAL_POSITIONS // count)
+    )
+    _check_size(sum(len(cut.tiles) for cut in cuts), len(cuts))
+    return cuts
+
+
+def within_limits(parts: Iterable[Cut]) -> list[Cut]:
+    """Return an order's parts, or stop as soon as their outlines have more positions than the records hold."""
     cuts, positions = [], 0
-    for cut in (cut for group, tiles in groups for cut in _cuts(group, tiles, _USUAL_POSITIONS // count)):
+    for cut in parts:
         cuts.append(cut)
         if (positions := positions + sum(positions_in(tile.outline) for tile in cut.tiles)) > _MOST_POSITIONS:
             raise InputError(
                 f"area: is too intricate; an order's outlines may have {_MOST_POSITIONS:,} positions. "
                 "Simplify it, or split it into several orders"
             )
-    _check_size(sum(len(cut.tiles) for cut in cuts), len(cuts))
     return cuts
 
 
@@ -85,34 +91,9 @@ def _check_size(tiles: int, parts: int) -> None:
         )
 
 
-def _side(tile_mb: float) -> int:
+def side_of_part(tile_mb: float) -> int:
+    """Return how many tiles wide and high a part may be."""
     return max(1, math.floor(_SIDE_TILES * math.sqrt(TILE_MB / max(tile_mb, TILE_MB))))
-
-
-def cut_again(cuts: Sequence[Cut], tile_mb: float) -> list[Cut]:
-    """Return the same tiles in parts that are small enough at another `tile_mb`."""
-    smaller = [piece for cut in cuts for piece in _split(cut, _side(tile_mb))]
-    if len(smaller) > MAX_PARTS:
-        raise InputError(
-            f"resolution_m: is too fine; the area would need over {MAX_PARTS} parts. Give a smaller area"
-        )
-    return smaller
-
-
-def _split(cut: Cut, side: int) -> Iterator[Cut]:
-    if len(cut.tiles) <= side**2 or side == _SIDE_TILES:
-        yield cut
-        return
-    rows, blocks = defaultdict[float, list[Tile]](list), defaultdict[tuple[int, int], list[Tile]](list)
-    for tile in cut.tiles:  # They run from south to north, and from west to east.
-        rows[tile.lat].append(tile)
-    for row, in_row in enumerate(rows.values()):
-        for column, tile in enumerate(in_row):
-            blocks[row // side, column // side].append(tile)
-    for tiles in blocks.values():
-        west, south, east, north = (round(edge, 5) for edge in union(list(map(window_of, tiles))).bbox)
-        share = sum(tile.share for tile in tiles) / sum(tile.share for tile in cut.tiles)
-        yield Cut(tuple(tiles), (west, south, east, north), cut.area_km2 * share)
 
 
 def _cuts(shapes: list[BaseGeometry], tiles: list[Tile], positions_per_tile: int) -> Iterator[Cut]:
@@ -120,7 +101,7 @@ def _cuts(shapes: list[BaseGeometry], tiles: list[Tile], positions_per_tile: int
         yield _cut(shapes, tiles, positions_per_tile)
     except TooLargeForOneJob:
         sides = np.ptp(shapely.total_bounds(shapes).reshape(2, 2), axis=0)
-        for half in filter(None, _halved(shapes, int(sides.argmax()), sides.max() / 2, 1)):
+        for half in filter(None, halved(shapes, int(sides.argmax()), sides.max() / 2, 1)):
             yield from _cuts(half, whole_tiles(half), positions_per_tile)
 
 
@@ -187,7 +168,7 @@ def _groups(shapes: list[BaseGeometry], side: int) -> Iterator[list[BaseGeometry
         group = left.pop()
         _, south, _, north = map(float, shapely.total_bounds(group))
         axes = (1, PITCH_DEG), (0, PITCH_DEG * lon_stretch(min(max(south, 0), north)))
-        ways = (way(group, axis, pitch, side) for way in (_at_gaps, _halved) for axis, pitch in axes)
+        ways = (way(group, axis, pitch, side) for way in (_at_gaps, halved) for axis, pitch in axes)
         if smaller := next((pieces for pieces in ways if len(pieces) > 1), None):
             left += filter(None, reversed(smaller))  # A half may have had only a spike of no width.
         else:
@@ -205,7 +186,8 @@ def _at_gaps(shapes: list[BaseGeometry], axis: int, pitch: float, _: int) -> lis
     return groups
 
 
-def _halved(shapes: list[BaseGeometry], axis: int, pitch: float, side: int) -> list[list[BaseGeometry]]:
+def halved(shapes: list[BaseGeometry], axis: int, pitch: float, side: int) -> list[list[BaseGeometry]]:
+    """Cut shapes in two at a multiple of `pitch`, if they span more than `side` of those along an axis."""
     bounds = shapely.total_bounds(shapes)
     tiles = math.ceil((bounds[axis + 2] - bounds[axis]) / pitch - 1e-6)
     if (parts := math.ceil(tiles / side)) <= 1:

@@ -1,6 +1,10 @@
-"""How sharp a fleet's products are."""
+"""How sharp a fleet's products are, and how large a part of an order may be."""
 
 import math
+from collections.abc import Iterable
+from itertools import accumulate
+from operator import mul
+from statistics import median_high
 
 from overfly.imaging.camera import TILE_DEG
 from overfly.imaging.grid import KM_PER_DEG
@@ -10,17 +14,31 @@ from overfly.orders.recipes import RECIPES, TILE_MB, recipe_named
 
 _LONGEST_DEGREE = 1.005
 """The Earth is no sphere, so a degree is up to this many times `KM_PER_DEG`."""
+TILE_M = 1000 * KM_PER_DEG * _LONGEST_DEGREE * TILE_DEG
+_USUAL_PART_MB = 9 * TILE_MB
+_SHARE_OF_STORE = 0.8
+"""All the outputs of a part take at most this share of what plans may book, so it does not need an empty satellite."""
 
 
 def resolutions_m(fleet: Fleet) -> dict[str, float]:
     """Return the longest side of a pixel for each recipe that the fleet can serve, with tiles of `TILE_MB`."""
-    tile_m, resolutions = 1000 * KM_PER_DEG * _LONGEST_DEGREE * TILE_DEG, {}
+    resolutions = {}
     for name in (*RECIPES, *(op for op in fleet.ops if op not in BUILT_IN_OPS)):
         if (recipe := recipe_named(name)).ops <= fleet.ops.keys():
             # Detections have no pixels, so theirs are those of the mosaic in which they are found.
             rasters = (op for op in recipe.chain if fleet.ops[op].yields != "detections")
             product_mb = TILE_MB * math.prod(fleet.ops[op].output_ratio for op in rasters)
-            resolutions[name] = tile_m * math.sqrt(
+            resolutions[name] = TILE_M * math.sqrt(
                 fleet.settings.byte_scale * BANDS / max(1e6 * product_mb, 1e-9)
             )
     return resolutions
+
+
+def parts_mb(fleet: Fleet, recipes: Iterable[str]) -> dict[str, float]:
+    """Return for each recipe the most that one part should capture, so that most satellites could take it."""
+    room_mb = _SHARE_OF_STORE * median_high(fleet.plannable_storage_mb(it.name) for it in fleet.satellites)
+    ratios = {name: (fleet.ops[op].output_ratio for op in recipe_named(name).chain) for name in recipes}
+    return {
+        name: min(_USUAL_PART_MB, room_mb / sum(accumulate(its, mul, initial=1)))
+        for name, its in ratios.items()
+    }

@@ -18,7 +18,7 @@ from overfly.model import codec
 from overfly.model.errors import InputError, Refused, Unavailable
 from overfly.model.principal import Principal
 from overfly.orders.order import Order, Period, StandingOrder, StandingRequest
-from overfly.orders.parts import Cut, cut_again
+from overfly.orders.parts import Cut
 from overfly.orders.zones import UTC_OFFSET, is_offset, offset_of
 
 MAX_STANDING_ORDERS = 100
@@ -44,7 +44,7 @@ def standing_routes(desk: Desk) -> APIRouter:
         if old := requests.repeated(desk, StandingOrder, key, fingerprint, who):
             return as_json(200, old)
         cuts = await requests.cuts_of(desk, asked, terms := requests.terms_of(desk, asked), who)
-        await requests.check_terms(desk, asked.recipe, terms, cuts, who)
+        cuts = await requests.parts_on_terms(desk, asked.recipe, terms, cuts, who)
         now = await desk.ground.now()
         starts, first = await _beginning(desk, asked, now, who)
         new = StandingOrder(
@@ -175,7 +175,7 @@ async def _first_period(
 async def _edited(
     desk: Desk, old: StandingOrder, changes: dict[str, object], now: datetime, who: Principal
 ) -> tuple[StandingOrder, list[Cut]]:
-    """Return a standing order with `changes`, and its parts if those change too."""
+    """Return a standing order with `changes`, and its parts if those may change too."""
     if old.ended:
         raise Refused(f"standing order {old.key!r} cannot be changed: it is {old.status}")
     if changes.keys() & {"key", "recipe"}:
@@ -193,12 +193,10 @@ async def _edited(
     asked = _read(msgspec.to_builtins(codec.known_fields(old.terms) | kept) | changes)
     terms = replace(old.terms, **codec.known_fields(requests.terms_of(desk, asked)))
     cuts = await requests.cuts_of(desk, asked, terms, who) if changes.keys() & _OF_THE_AREA else []
-    if terms != old.terms:
+    if cuts or terms != old.terms:
         if not (ground := cuts or await desk.books.area(old)):
             raise Unavailable("this standing order has just ended; ask again")
-        await requests.check_terms(desk, old.recipe, terms, ground, who)
-        if not cuts and terms.tile_mb > old.terms.tile_mb:
-            cuts = cut_again(ground, terms.tile_mb)
+        cuts = await requests.parts_on_terms(desk, old.recipe, terms, ground, who)
     new = replace(old, status="paused" if asked.paused else "active", terms=terms, width_km=asked.width_km)
     if (timing := (asked.schedule, asked.starts or old.starts, _zone(asked))) != (
         old.schedule,

@@ -3,10 +3,11 @@
 from datetime import timedelta
 
 from overfly.imaging.extent import MAX_EMPTY_PIXELS_OF_A_JOB, empty_pixels
+from overfly.imaging.grid import MAX_EMPTY_PIXELS
 from overfly.model.fleet import Fleet
 from overfly.model.job import Job
 from overfly.model.ports import Clock, next_turn
-from overfly.model.refusals import LateBaseline, Refusal, TooManyEmptyPixels
+from overfly.model.refusals import LateBaseline, Refusal, TooManyEmptyPixels, WouldBeCoarser
 
 _STEPS_PER_TURN = 64
 """The site's other work runs after so many steps are counted, each of which may have hundreds of tiles behind it."""
@@ -21,11 +22,13 @@ async def refusal_unplanned(job: Job, fleet: Fleet, start_s: float, clock: Clock
         if is_own_later or any(time_s > first_s for time_s in others_s):
             first = fleet.epoch + timedelta(seconds=int(first_s))
             return Refusal(LateBaseline(step.id, is_own_later, first, first_s))
-    empty = 0
+    empty, coarser = 0, None
     for number, pixels in enumerate(empty_pixels(job, fleet), 1):
-        empty += round(pixels)
+        if pixels.own > MAX_EMPTY_PIXELS and not coarser:
+            coarser = Refusal(WouldBeCoarser(pixels.step, round(pixels.own), MAX_EMPTY_PIXELS))
+        empty += round(pixels.gone_over)
         if number % _STEPS_PER_TURN == 0:
             await next_turn(clock)
     if empty > MAX_EMPTY_PIXELS_OF_A_JOB:
         return Refusal(TooManyEmptyPixels(empty, MAX_EMPTY_PIXELS_OF_A_JOB))
-    return None
+    return coarser

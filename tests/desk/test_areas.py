@@ -81,9 +81,9 @@ def link(href):
 def test_links_within_a_kmz_file_are_followed(ask):
     files = {
         "doc.kml": kml(link("layers/a b.kml"), link("./layers/%C3%AE.kml")),
-        "layers/a b.kml": kml(point("4,52"), link("../more.kml")),
+        "layers/a b.kml": kml(point("4,52"), link("../é.kml")),
         "layers/î.kml": kml(point("6,52")),
-        "more.kml": kml(point("8,52")),
+        "0xC30xA9.kml": kml(point("8,52")),
         "style/style.kml": kml(),
     }
     parts = cut(ask, area_file=zipped({name: file.data for name, file in files.items()}))

@@ -40,7 +40,8 @@ def shapes_in_kml(files: Mapping[str, bytes]) -> list[BaseGeometry]:
 
 def _target(link: Element, source: str, files: Mapping[str, bytes]) -> str:
     href = link.findtext("*/href", "").strip()
-    for written in (href, unquote(href)):
+    by_gdal = "".join(chr(byte) if byte < 128 else f"0x{byte:X}" for byte in href.encode())
+    for written in (href, unquote(href), by_gdal):
         if (name := posixpath.normpath(posixpath.join(posixpath.dirname(source), written))) in files:
             return name
     raise _refusal(

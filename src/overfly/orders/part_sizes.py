@@ -24,6 +24,8 @@ from overfly.orders.resolution import TILE_M
 
 _HALVINGS = 4
 """A tile makes sixteen parts at most. If those are still too large, the order is refused for its resolution."""
+_PIECE_MB = 9 * TILE_MB
+"""A tile that must be cut is cut as small as a usual part, which can meet the usual deadline."""
 _ROUNDING = 1.01
 
 
@@ -73,7 +75,7 @@ def _pieces(cut: Cut, sizes: Sizes) -> Iterator[Cut]:
             yield from _pieces(block, sizes)
     else:
         ground = on_one_side(list(shapely.get_parts(ground_of(cut.tiles[0]))))
-        yield from _halves(cut, ground, sizes, _HALVINGS)
+        yield from _halves(cut, ground, sizes._replace(part_mb=min(sizes.part_mb, _PIECE_MB)), _HALVINGS)
 
 
 def _blocks(cut: Cut, side: int) -> Iterator[Cut]:

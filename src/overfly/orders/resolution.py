@@ -15,7 +15,6 @@ from overfly.orders.recipes import RECIPES, TILE_MB, recipe_named
 _LONGEST_DEGREE = 1.005
 """The Earth is no sphere, so a degree is up to this many times `KM_PER_DEG`."""
 TILE_M = 1000 * KM_PER_DEG * _LONGEST_DEGREE * TILE_DEG
-_USUAL_PART_MB = 9 * TILE_MB
 _SHARE_OF_STORE = 0.8
 """All the outputs of a part take at most this share of what plans may book, so it does not need an empty satellite."""
 
@@ -38,7 +37,4 @@ def parts_mb(fleet: Fleet, recipes: Iterable[str]) -> dict[str, float]:
     """Return for each recipe the most that one part should capture, so that most satellites could take it."""
     room_mb = _SHARE_OF_STORE * median_high(fleet.plannable_storage_mb(it.name) for it in fleet.satellites)
     ratios = {name: (fleet.ops[op].output_ratio for op in recipe_named(name).chain) for name in recipes}
-    return {
-        name: min(_USUAL_PART_MB, room_mb / sum(accumulate(its, mul, initial=1)))
-        for name, its in ratios.items()
-    }
+    return {name: room_mb / sum(accumulate(its, mul, initial=1)) for name, its in ratios.items()}

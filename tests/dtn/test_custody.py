@@ -94,6 +94,9 @@ class Node:
     def now(self) -> float:
         return self.now_s
 
+    def at(self, time_s: float, callback: object) -> None:
+        pass
+
     def log(self, event: str, **_: object) -> None:
         self._transcript.append(event)
 

@@ -1,7 +1,8 @@
 """The store of the pieces that a node holds: an index in memory over the pieces on its disk.
 
 The event log must never claim more than is true, so `stored` is logged after the sync and `released` before the
-delete. Deletes are not synced, because a piece that comes back after a crash is simply freed again.
+delete. A delete needs no sync of its own, because a piece that comes back after a crash is simply freed again. But one
+follows within `SETTLE_S`, or an idle node would bring back its last pieces at any restart, and copy them to others.
 
 A piece is deleted if several reads give the same wrong bytes, but not for an error in reading them, which may pass.
 Wrong bytes that differ from read to read count as such an error. The piece is then read again and again. Once the
@@ -44,6 +45,8 @@ _SCRUB_BYTES = 8_000_000
 """How many bytes a scrub reads before it lets the node's other work run."""
 UNREADABLE_S, UNREADABLE_WALL_S = 1800, 120
 """How long a piece must have been unreadable to be set aside. The longer of the two times applies."""
+SETTLE_S = 60
+"""A deleted piece is gone for good after this long. All the deletes of that time share one sync."""
 _MORE_READS = 3
 """How often a piece whose bytes were wrong is read again before it is deleted."""
 _FORGED = "a piece is not as its maker signed it"
@@ -90,6 +93,7 @@ class Store(Index):
         self._unreadable: set[Held] = set()
         self._aside: dict[tuple[Output, int], Held] = {}
         self._serial = 0
+        self._is_settling = False
         self.rations = Rations(host, self.jobs, on_ground=on_ground)
         self._late = LatePieces(host, self.rations)
         self.account = DiskAccount(host)
@@ -429,6 +433,13 @@ class Store(Index):
         self.used_mb -= held.piece.size_mb
         self.rations.remove(held.charge)
         self._disk.delete(PIECES, held.key)
+        if not self._is_settling:
+            self._is_settling = True
+            self._host.at(self._host.now() + SETTLE_S, self._settle)
+
+    def _settle(self) -> None:
+        self._is_settling = False
+        self._disk.sync()
 
     def _put(
         self,

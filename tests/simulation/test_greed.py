@@ -239,7 +239,7 @@ def test_a_site_remembers_only_so_many_offered_pieces(
     monkeypatch.setattr(station.StationCore, "hear", lambda *a: (asked.append(msg.decode(a[2])), hear(*a)))
     say(stage, plain, stage.leader(), msg.Offer(plain, Output("x", "ortho", 1), tuple(range(20))))
     stage.run(100)
-    assert sum(isinstance(message, msg.FetchPiece) for message in asked) == 5
+    assert sum(len(message.pieces) for message in asked if isinstance(message, msg.FetchPieces)) == 5
 
 
 def test_a_station_passes_one_piece_on_by_only_so_many_routes(

@@ -47,7 +47,7 @@ def test_a_plain_station_is_not_believed_in_anothers_name_or_role(tmp_path: Path
         msg.Cancel(plain, "2", "a", "bo"),
         msg.SetPause(plain, "3", "forged", "bo"),
         msg.Fetch(plain, "4", "a", PRODUCT),
-        msg.FetchPiece(plain, "5", task.output, 0),
+        msg.FetchPieces(plain, "5", task.output, (0,)),
         msg.FetchSegment("nobody", "6", 0),
         msg.Heartbeat(site, now_s, now_s),
         msg.Heartbeat(plain, 0, now_s, term=10**6, claim=10**6),

@@ -4,7 +4,7 @@ A piece must be durable soon after its last byte, so a station whose every write
 such a piece on its disk, and asks for it again. The bytes are then durable already as the last of them comes.
 
 Until then the station does not hold the piece, and its sender keeps custody. So it lies in a bucket of its own, which a
-starting node empties.
+starting node empties. The store syncs the moves between the two.
 """
 
 from overfly.dtn.index import Held
@@ -44,7 +44,6 @@ class LatePieces:
         """Take over a piece from the store. One from orbit may need a later pass, so it waits until it expires."""
         piece = held.piece
         self._host.disk.move(PIECES, held.key, LATE, held.key, b"")
-        self._host.disk.sync()
         self._pieces.setdefault(piece.output, {})[piece.index] = held
         self._keep_waiting(piece.output, piece.expires_s if is_from_orbit else 0)
 
@@ -52,7 +51,6 @@ class LatePieces:
         """Put a piece that has come again among those that a starting node holds."""
         held = self._pieces[piece.output].pop(piece.index)
         self._host.disk.move(LATE, held.key, PIECES, held.key, codec.encode(held))
-        self._host.disk.sync()
         self._keep_waiting(piece.output)
         return held
 

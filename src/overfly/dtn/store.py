@@ -21,6 +21,7 @@ that decision and as the time of the `stored` event. A station asks for such a p
 
 import math
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import NamedTuple
 
 import google_crc32c
 
@@ -68,6 +69,19 @@ def log_span(
     """Log an event about a range of an output's bytes."""
     job, step, attempt = output.job, output.step, output.attempt
     host.log(event, job=job, step=step, attempt=attempt, offset_mb=offset_mb, size_mb=size_mb, **more)
+
+
+class _Write(NamedTuple):
+    """A received piece that waits for a sync, which must end by `by_s`."""
+
+    held: Held
+    source: str
+    work: Countdown
+    by_s: float
+    closes_s: float
+    is_new: bool
+    durable_s: float | None = None
+    """When it came, if its bytes were on the disk already."""
 
 
 class Store(Index):
@@ -153,37 +167,81 @@ class Store(Index):
         None is also returned, and nothing is written, if the piece is not as it was made, is over its ration, or has no
         room on a station's disk.
         """
+        write = self._write(piece, data, source, source_route, closes_s, relayed_from)
+        return write.held if write and self._commit([write]) else None
+
+    def take_all(self, pieces: Iterable[tuple[Piece, bytes, str]]) -> list[Held]:
+        """Write pieces from other stations with one sync, as `take` does one, and return those that are now held.
+
+        Each comes with its bytes and its source. Those that are here already are passed over.
+        """
+        new = (one for one in pieces if one[0].index not in self.pieces(one[0].output))
+        return self._commit([write for one in new if (write := self._write(*one))])
+
+    def _write(
+        self,
+        piece: Piece,
+        data: bytes,
+        source: str,
+        source_route: SourceRoute | None = None,
+        closes_s: float = math.inf,
+        relayed_from: tuple[str, float] | None = None,
+    ) -> _Write | None:
         if not self._admits(piece, data, source, is_to_keep=source_route is None):
             return None
+        host = self._host
+        by_s, work = host.store_deadline_s(closes_s), Countdown(host, 0, min(host.now(), closes_s))
         if self.awaits(piece):
-            return self._take_again(piece, source, closes_s)
-        host, charge = self._host, self._charge_for(piece, len(data), source, source_route)
+            # It is held from this moment, unless it has lain unread until its contact is over. Nobody is told until a
+            # restart would find it too, however long that takes.
+            if (came_s := host.now()) > max(closes_s, by_s):
+                return None
+            self._index(held := self._late.hand_back(piece))
+            held.seen(source, came_s)
+            return _Write(held, source, work, by_s, closes_s, is_new=False, durable_s=came_s)
+        charge = self._charge_for(piece, len(data), source, source_route)
         if not self.rations.allows(source, piece.output.job, charge):
             return None
         if self._on_ground and not self.account.take(charge.disk_bytes):
             return None
-        by_s, write = host.store_deadline_s(closes_s), Countdown(host, 0, min(host.now(), closes_s))
         is_new = (
             piece.index not in self.pieces(piece.output) and (piece.output, piece.index) not in self._aside
         )
         held = self._put(piece, data, source_route, source, relayed_from, charge)
+        return _Write(held, source, work, by_s, closes_s, is_new)
+
+    def _commit(self, writes: Sequence[_Write]) -> list[Held]:
+        """Sync `writes`, and return the pieces that are held. Those that are new and too late are not."""
+        if not writes:
+            return []
         self._disk.sync()
-        if (now_s := host.now()) <= by_s:
-            self._log_runs("stored", [held], t=round(now_s, 3), **{"from": source})
-        elif is_new:
-            self._unindex(held)
+        now_s, taken, late = self._host.now(), [], []
+        for write in writes:
+            if write.durable_s is not None or now_s <= write.by_s:
+                at_s = now_s if write.durable_s is None else write.durable_s
+                self._log_runs("stored", [write.held], t=round(at_s, 3), **{"from": write.source})
+            elif write.is_new:
+                late.append(write)
+                continue
+            taken.append(write.held)
+        if late:
+            self._take_back(late)
+        return taken
+
+    def _take_back(self, late: Sequence[_Write]) -> None:
+        for write in late:
+            self._unindex(write.held)
             if self._on_ground:
-                self.used_mb -= piece.size_mb
-                self._late.add(held, is_from_orbit=closes_s < math.inf)
+                self.used_mb -= write.held.piece.size_mb
+                self._late.add(write.held, is_from_orbit=write.closes_s < math.inf)
             else:
-                self._delete(held)
-                self._disk.sync()  # Otherwise a restart would find a piece for which no room is booked.
-            if write.stalled:
-                host.log("failure", kind="store_suspended", about=[host.name], jobs=[piece.output.job])
-            else:
-                log_overrun(host.log, host.name, host.now() - write.start_s, [piece.output.job], "store")
-            return None
-        return held
+                self._delete(write.held)
+        self._disk.sync()  # Otherwise a restart would find pieces that were never logged, and have no room booked.
+        host, work, jobs = self._host, late[0].work, sorted({write.held.job for write in late})
+        if work.stalled:
+            host.log("failure", kind="store_suspended", about=[host.name], jobs=jobs)
+        else:
+            log_overrun(host.log, host.name, host.now() - work.start_s, jobs, "store")
 
     def awaits(self, piece: Piece) -> bool:
         """Return whether `piece` was written too slowly, and is durable already if it comes again."""
@@ -192,18 +250,6 @@ class Store(Index):
     def late_jobs(self) -> list[str]:
         """Return the jobs of the pieces that the store `awaits`."""
         return self._late.jobs()
-
-    def _take_again(self, piece: Piece, source: str, closes_s: float) -> Held | None:
-        """Hold a late piece from this moment, unless it has lain unread until its contact is over.
-
-        Nobody is told until a restart would find it too, however long that takes.
-        """
-        if (came_s := self._host.now()) > max(closes_s, self._host.store_deadline_s(closes_s)):
-            return None
-        self._index(held := self._late.hand_back(piece))
-        held.seen(source, came_s)
-        self._log_runs("stored", [held], t=round(came_s, 3), **{"from": source})
-        return held
 
     def _admits(self, piece: Piece, data: bytes, source: str, *, is_to_keep: bool) -> bool:
         if not is_intact(piece, data):

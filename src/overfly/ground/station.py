@@ -1,9 +1,9 @@
 """A ground station's logic: it relays control bundles, points for booked passes, and holds what is downlinked."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import partial
-from itertools import groupby
+from itertools import compress, groupby
 
 from msgspec.structs import replace
 
@@ -18,6 +18,7 @@ from overfly.ground.network.membership import Membership, Places
 from overfly.ground.network.outbox import Outbox
 from overfly.ground.network.repeat_clock import ToldClocks
 from overfly.ground.network.stations import sites_for_pieces
+from overfly.ground.products.lone import LoneKeeper
 from overfly.ground.products.parts import output_of
 from overfly.ground.products.store import ProductStore
 from overfly.ground.products.transfer import PUSH_AGAIN_BYTES, PieceTransfer
@@ -30,7 +31,7 @@ from overfly.model.future import spawn
 from overfly.model.job import Answer, Delivery
 from overfly.model.messages import Holding, MissedContact
 from overfly.model.plan import Output
-from overfly.model.ports import StationHost
+from overfly.model.ports import StationHost, call_next_turn
 from overfly.model.timeouts import (
     BEAT_WALL_S,
     CALL_WALL_S,
@@ -51,6 +52,14 @@ FRESH_S = 5.0
 """A piece that was sent no longer ago than this can still be durable in time, wherever it has waited."""
 
 
+def _by_source(forwards: Iterable[msg.Forward]) -> list[list[msg.Forward]]:
+    """Group pieces by their sender and their output."""
+    runs: dict[tuple[str, Output], list[msg.Forward]] = {}
+    for forward in forwards:
+        runs.setdefault((forward.station, forward.piece.output), []).append(forward)
+    return list(runs.values())
+
+
 class StationCore(Agent):
     host: StationHost
 
@@ -64,13 +73,16 @@ class StationCore(Agent):
         )
         self._transfer = PieceTransfer(
             host,
-            fleet.settings,
+            fleet,
             self.store,
             self.calls,
             self.products.shelf.has_output,
             self._take_fetched,
             self.read,
         )
+        self._lone = LoneKeeper(host, fleet, self.store, self.membership, self.tell)
+        self._unwritten: list[msg.Forward] = []
+        """The pieces that have come unasked in this turn of the loop. They share one sync."""
         self._passes = StationPasses(host, contacts, self.links)
         self._for_leader = Outbox(host, lambda leader, encoded: host.tell(leader, encoded))
         self._is_asking_for_budgets = False
@@ -168,16 +180,21 @@ class StationCore(Agent):
                 self._passes.follow_almanac()
             case msg.Uplink():
                 self.forwarder.forward(message.control_bundle)
-            case msg.Forward() if len(message.data) <= PUSH_AGAIN_BYTES and self._is_stale(message.sent_s):
-                # A fetch shows whether its sender still has it. A larger one may just have met a slow network.
-                self._transfer.fetch_again(message)
             case msg.Forward():
-                self._take_forwarded(message)
+                if not self._unwritten:
+                    call_next_turn(self.host, self._take_unwritten)
+                self._unwritten.append(message)
             case msg.Offer():
                 self._transfer.offered(message)
-            case msg.Fetch() | msg.FetchPiece() if self.calls.has_seen(message):
+            case msg.OfferLone():
+                self._transfer.offered_lone(message)
+            case msg.Keeping():
+                self._lone.confirmed(message)
+            case msg.Fetch() | msg.FetchPieces() | msg.FetchLone() if self.calls.has_seen(message):
                 pass  # The bytes have been sent, and may still be on their way.
-            case msg.FetchPiece():
+            case msg.FetchLone() if not self._lone.is_offered(message.output, message.caller):
+                self.calls.reply(message, Answer(404))
+            case msg.FetchPieces() | msg.FetchLone():
                 self._send_data(message, self._transfer.answer(message))
             case msg.Resend():
                 self._forward(
@@ -305,42 +322,49 @@ class StationCore(Agent):
         if answer.body is None or not self.calls.is_repeat(request.caller, request.call_id):
             self.calls.reply(request, answer)
 
-    def _take_fetched(self, station: str, encoded: bytes) -> None:
-        if not isinstance(message := self.read(station, encoded), msg.Forward):
-            return
-        if self.has_kept_waiting(message.sent_s):
-            self._transfer.fetch_again(message)
-        else:
-            self._take_forwarded(message)
+    def _take_unwritten(self) -> None:
+        forwards, self._unwritten = self._unwritten, []
+        # A fetch shows whether its sender still has a piece. A larger one may just have met a slow network.
+        stale = [len(one.data) <= PUSH_AGAIN_BYTES and self._is_stale(one.sent_s) for one in forwards]
+        for run in _by_source(compress(forwards, stale)):
+            self._transfer.fetch_again(run)
+        fresh = (one for one, is_stale in zip(forwards, stale, strict=True) if not is_stale)
+        self._take_forwarded([one for one in fresh if not self.has_kept_waiting(one.sent_s)])
 
-    def _take_forwarded(self, forward: msg.Forward) -> None:
-        if self.has_kept_waiting(forward.sent_s):
-            return
-        if forward.sent_s < self._slowed_s and self._is_stale(forward.sent_s):
-            spawn(self._store_if_still_held(forward))
-        else:
-            self._store_forwarded(forward)
+    def _take_fetched(self, station: str, *batch: bytes) -> None:
+        read = (self.read(station, encoded) for encoded in batch)
+        for run in _by_source(message for message in read if isinstance(message, msg.Forward)):
+            if self.has_kept_waiting(run[0].sent_s):
+                self._transfer.fetch_again(run)
+            else:
+                self._take_forwarded(run)
 
-    async def _store_if_still_held(self, forward: msg.Forward) -> None:
-        """Store a piece that has been long on its way only on word that its sender has not let it go.
+    def _take_forwarded(self, forwards: list[msg.Forward]) -> None:
+        sure, doubted = list[msg.Forward](), list[msg.Forward]()
+        for one in forwards:
+            (doubted if one.sent_s < self._slowed_s and self._is_stale(one.sent_s) else sure).append(one)
+        for run in _by_source(doubted):
+            spawn(self._store_if_still_held(run))
+        self._store_forwarded(sure)
+
+    async def _store_if_still_held(self, run: list[msg.Forward]) -> None:
+        """Store pieces that have been long on their way only on word that their sender has not let them go.
 
         Lags that are each too short to count can add up, and then cannot be told from a slow network.
         """
-        if (held_s := await self._transfer.last_held_s(forward)) is None:
+        if (held_s := await self._transfer.last_held_s(run)) is None:
             return
         if self.has_kept_waiting(held_s):
-            self._transfer.fetch_again(forward)
+            self._transfer.fetch_again(run)
         else:
-            self._store_forwarded(forward)
+            self._store_forwarded(run)
 
-    def _store_forwarded(self, forward: msg.Forward) -> None:
-        piece, data = forward.piece, forward.data
-        if piece.index in self.store.pieces(piece.output):
-            return
-        if self.store.take(piece, data, forward.station) is not None:
-            self._piece_stored(piece.output)
-        elif self.store.awaits(piece):
-            self._transfer.fetch_again(forward)
+    def _store_forwarded(self, forwards: list[msg.Forward]) -> None:
+        taken = self.store.take_all((one.piece, one.data, one.station) for one in forwards)
+        for output in dict.fromkeys(held.piece.output for held in taken):
+            self._piece_stored(output)
+        for run in _by_source(one for one in forwards if self.store.awaits(one.piece)):
+            self._transfer.fetch_again(run)
 
     def has_kept_waiting(self, sent_s: float) -> bool:
         """Return whether a piece that was sent at `sent_s` may have lain unread while this station was frozen or slow.
@@ -434,6 +458,8 @@ class StationCore(Agent):
             # A site has joined, left or filled up, or a message may have been lost, so pieces may lack a second copy.
             (self._to_offer if places == self._places else self._to_forward).add(self.store.jobs)
             self._places, self._forwarded_s = places, now_s
+        if self.fleet.ground is None:  # Limited lines carry pieces only in custody, which confirms each.
+            self._lone.tick()
         jobs = dict.fromkeys((*self.store.jobs, *self.store.late_jobs()))
         for job in self._repeat_s.keys() - jobs.keys():
             del self._repeat_s[job]  # The product store has taken over the product's pieces.

@@ -323,6 +323,13 @@ class LonePieces(Extensible, frozen=True, array_like=True):
     """Whether its contacts have had no time for lone pieces of its own."""
 
 
+class Unbacked(Extensible, frozen=True, array_like=True):
+    """How many of a node's pieces have found no second holder, and since when the first of them has sought one."""
+
+    pieces: int
+    since_s: float
+
+
 class Telemetry(Message, frozen=True, tag=0):
     """A message from a satellite to ground control."""
 

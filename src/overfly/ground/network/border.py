@@ -26,6 +26,9 @@ _FROM_ANY_STATION = (
     msg.StationReport,
     msg.Forward,
     msg.Offer,
+    msg.OfferLone,
+    msg.FetchLone,
+    msg.Keeping,
     msg.ReplicateProduct,
     msg.AskBudgets,
     msg.AskRemoved,
@@ -97,8 +100,11 @@ def _check_content(fleet: Fleet, sender: str, message: msg.Message, now_s: float
         case msg.LinePiece():
             vetting.check_piece(message.piece)
             vetting.check_source_route(fleet, message.source_route)
-        case msg.Offer():
+        case msg.Offer() | msg.OfferLone() | msg.FetchLone():
             vetting.check_holding(Holding(message.output, message.pieces))
+        case msg.Keeping():
+            vetting.check_holding(Holding(message.output, message.pieces))
+            vetting.check_past(now_s, message.at_s)
         case msg.ReplicateProduct():
             require(is_name(message.key), "a job has no valid name")
             vetting.check_delivery(message.delivery)

@@ -258,11 +258,38 @@ class Offer(codec.Message, frozen=True):
     pieces: tuple[int, ...]
 
 
-class FetchPiece(Request, frozen=True):
-    """Asks a station for one piece. The reply's `body` is an encoded `Forward` message."""
+class FetchPieces(Request, frozen=True):
+    """Asks a station for pieces. The reply's `body` lists an encoded `Forward` for each of the first few.
+
+    It has no bytes in place of a piece that the station lacks.
+    """
 
     output: Output
-    index: int
+    pieces: tuple[int, ...]
+
+
+class OfferLone(codec.Message, frozen=True):
+    """A list of pieces that may be at no other station. The receiver fetches those that it lacks, before all others."""
+
+    station: str
+    output: Output
+    pieces: tuple[int, ...]
+
+
+class FetchLone(Request, frozen=True):
+    """As `FetchPieces`, from any station. The answer is 404 once the pieces are no longer offered to it."""
+
+    output: Output
+    pieces: tuple[int, ...]
+
+
+class Keeping(codec.Message, frozen=True):
+    """Says which of the pieces in an `OfferLone` were durable at its receiver at `at_s`."""
+
+    station: str
+    output: Output
+    pieces: tuple[int, ...]
+    at_s: float
 
 
 class Arrival(Extensible, frozen=True, array_like=True):
@@ -551,7 +578,10 @@ Message = (
     | Alarm
     | Forward
     | Offer
-    | FetchPiece
+    | FetchPieces
+    | OfferLone
+    | FetchLone
+    | Keeping
     | StationReport
     | Resend
     | AskReport

@@ -1,18 +1,24 @@
 """Moves the pieces of a product from the stations that received them to its sites, in no reserved slot.
 
-A station *offers* what it has, and a site fetches what it lacks, one piece at a time from each station. So nothing can
-queue gigabytes for a slow site. Bytes that are too few for that are sent in place of the offer, to save a round trip.
+A station *offers* what it has, and a site fetches what it lacks, one batch at a time from each station. So nothing can
+queue gigabytes for a slow site, and a slow disk is synced once for each batch. Bytes that are too few for that are sent
+in place of the offer, to save a round trip.
+
+None of this is confirmed. `lone.py` sees to the pieces that it leaves at one station.
 """
 
 import math
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from itertools import islice, takewhile
 
 from overfly.dtn.index import Held
 from overfly.dtn.store import Store
 from overfly.ground.network import messages as msg
 from overfly.ground.network.calls import Calls
-from overfly.model.fleet import Settings
+from overfly.model import codec
+from overfly.model.decoding import UNDECODABLE
+from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.job import Answer
 from overfly.model.plan import Output
@@ -22,27 +28,37 @@ from overfly.model.timeouts import PATIENCE_WALL_S
 
 PUSH_AGAIN_BYTES = 64 * 1024
 """More of an output than this is sent unasked only once, and then offered. Repeats would choke a slow network."""
+BATCH_PIECES, BATCH_BYTES = 64, 1_000_000
+"""A batch has at most so many pieces of one output, and ends with the piece that brings it to so many bytes."""
 MAX_OFFERED = 400_000
 """How many of one station's offered pieces are remembered: twice what a job may have. It offers the rest again."""
+
+MAX_LONE_OFFERS = 1000
+"""How many of one station's offers of lone pieces may wait. It repeats the rest."""
+
+_decode_batch = codec.decoder(list[bytes])
 
 
 class PieceTransfer:
     def __init__(
         self,
         host: Host,
-        settings: Settings,
+        fleet: Fleet,
         store: Store,
         calls: Calls,
         is_stored: Callable[[Output], bool],
-        take: Callable[[str, bytes], None],
+        take: Callable[..., None],
         read: Callable[[str, bytes], msg.Message | None],
     ) -> None:
-        """`take` is given each encoded `Forward` that is fetched, and the station that sent it."""
-        self._host, self._settings, self._store, self._calls = host, settings, store, calls
+        """`take` is given a station that has been fetched from, and then each encoded `Forward` of its batch."""
+        self._host, self._settings, self._store, self._calls = host, fleet.settings, store, calls
+        self._is_site = host.name in fleet.sites
         self._is_stored, self._take, self._read = is_stored, take, read
         self._waiting_bytes = Counter[str]()
         self._offered: dict[str, dict[tuple[Output, int], None]] = {}
         """The pieces that are still to be fetched, for each station that is being fetched from."""
+        self._lone: dict[str, dict[Output, msg.OfferLone]] = {}
+        """The same for offers of lone pieces."""
 
     def send(self, pieces: Sequence[Held], sites: Sequence[str], push_bytes: float) -> None:
         """Send some pieces of one output to `sites`, or offer them if they have more than `push_bytes`."""
@@ -58,16 +74,17 @@ class PieceTransfer:
             for site in sites:
                 self._calls.tell(site, message)
 
-    def answer(self, request: msg.FetchPiece) -> Answer:
-        held = self._store.pieces(request.output).get(request.index)
-        return (
-            Answer(200, body=msg.encode(forward))
-            if held and (forward := self._forward(held))
-            else Answer(404)
-        )
+    def answer(self, request: msg.FetchPieces | msg.FetchLone) -> Answer:
+        here, batch, size_bytes = self._store.pieces(request.output), list[bytes](), 0
+        for index in request.pieces[:BATCH_PIECES]:
+            forward = self._forward(held) if (held := here.get(index)) else None
+            batch.append(msg.encode(forward) if forward else b"")
+            if (size_bytes := size_bytes + len(batch[-1])) >= BATCH_BYTES:
+                break
+        return Answer(200, body=codec.encode(batch)) if size_bytes else Answer(404)
 
     def offered(self, offer: msg.Offer) -> None:
-        if self._store.account.is_refusing:
+        if not self._is_site or self._store.account.is_refusing:
             return  # The pieces would cross only to be refused. They are offered again.
         idle = offer.station not in self._offered
         pieces = self._offered.setdefault(offer.station, {})
@@ -75,21 +92,34 @@ class PieceTransfer:
         if idle:
             spawn(self._collect(offer.station))
 
-    def fetch_again(self, forward: msg.Forward) -> None:
-        self.offered(msg.Offer(forward.station, forward.piece.output, (forward.piece.index,)))
+    def offered_lone(self, offer: msg.OfferLone) -> None:
+        self._confirm(offer, offer.pieces)
+        if self._store.account.is_refusing or not self._lacking(offer.output, offer.pieces):
+            return
+        idle = offer.station not in self._lone
+        offers = self._lone.setdefault(offer.station, {})
+        if len(offers) < MAX_LONE_OFFERS and sum(len(o.pieces) for o in offers.values()) < MAX_OFFERED:
+            offers[offer.output] = offer
+        if idle:
+            spawn(self._collect_lone(offer.station))
 
-    async def last_held_s(self, forward: msg.Forward) -> float | None:
-        """Ask the sender of a piece whether it still has that output, and return when it had, if it does.
+    def fetch_again(self, forwards: Sequence[msg.Forward]) -> None:
+        """Queue some pieces of one output, which one station has sent, to be fetched from it."""
+        station, output = forwards[0].station, forwards[0].piece.output
+        self.offered(msg.Offer(station, output, tuple(forward.piece.index for forward in forwards)))
 
-        The piece waits in memory meanwhile. So if too much of one station's does, it is fetched again later.
+    async def last_held_s(self, forwards: Sequence[msg.Forward]) -> float | None:
+        """Ask the sender of some pieces of one output whether it still has that, and return when it had, if it does.
+
+        The pieces wait in memory meanwhile. So if too much of one station's does, they are fetched again later.
+        A plain station may not ask. It waits for the next offer.
         """
-        station, output, size_bytes = (
-            forward.station,
-            forward.piece.output,
-            len(forward.data) + PUSH_AGAIN_BYTES,
-        )
+        if not self._is_site:
+            return None
+        station, output = forwards[0].station, forwards[0].piece.output
+        size_bytes = sum(len(forward.data) + PUSH_AGAIN_BYTES for forward in forwards)
         if self._waiting_bytes[station] >= WAITING_BYTES:
-            self.fetch_again(forward)
+            self.fetch_again(forwards)
             return None
         self._waiting_bytes[station] += size_bytes
         answer = await self._calls.ask_while_heard(station, msg.AskReport, output.job)
@@ -105,25 +135,65 @@ class PieceTransfer:
         data = self._store.read(held)
         return None if data is None else msg.Forward(self._host.name, held.piece, data, self._host.now())
 
+    def _lacking(self, output: Output, pieces: Iterable[int]) -> tuple[int, ...]:
+        here = self._store.pieces(output)
+        return () if self._is_stored(output) else tuple(index for index in pieces if index not in here)
+
+    def _confirm(self, offer: msg.OfferLone, pieces: Sequence[int]) -> None:
+        if kept := tuple(sorted(set(pieces).difference(self._lacking(offer.output, pieces)))):
+            self._calls.tell(
+                offer.station, msg.Keeping(self._host.name, offer.output, kept, self._host.now())
+            )
+
     async def _collect(self, station: str) -> None:
-        """Fetch the pieces that `station` has offered, one at a time, and stop if it does not answer.
+        """Fetch the pieces that `station` has offered, and stop if it does not answer.
 
         The station offers any remaining pieces again when the leader asks it to resend.
         """
         pieces = self._offered[station]
         while pieces:
-            output, index = next(iter(pieces))
-            del pieces[output, index]
-            is_wanted = index not in self._store.pieces(output) and not self._is_stored(output)
-            if is_wanted and not await self._fetch(station, output, index):
+            output, _ = next(iter(pieces))
+            first = list(
+                islice(takewhile(lambda place, output=output: place[0] == output, pieces), BATCH_PIECES)
+            )
+            for place in first:
+                del pieces[place]
+            wanted = self._lacking(output, (index for _, index in first))
+            if await self._fetch(station, msg.FetchPieces, output, wanted) == 503:
                 break
         del self._offered[station]
 
-    async def _fetch(self, station: str, output: Output, index: int) -> bool:
-        """Fetch one piece, and return whether `station` has answered."""
-        answer = await self._calls.ask_for_data(
-            station, PATIENCE_WALL_S, math.inf, msg.FetchPiece, output, index
-        )
-        if answer.body is not None:
-            self._take(station, answer.body)
-        return answer.code != 503
+    async def _collect_lone(self, station: str) -> None:
+        """Fetch the lone pieces that `station` has offered, and stop if it does not answer."""
+        offers = self._lone[station]
+        while offers:
+            offer = offers.pop(next(iter(offers)))
+            wanted = self._lacking(offer.output, offer.pieces)
+            code = await self._fetch(station, msg.FetchLone, offer.output, wanted)
+            self._confirm(offer, wanted)
+            if code == 503:
+                break
+        del self._lone[station]
+
+    async def _fetch(
+        self,
+        station: str,
+        kind: type[msg.FetchPieces | msg.FetchLone],
+        output: Output,
+        pieces: tuple[int, ...],
+    ) -> int:
+        """Fetch some pieces of one output in batches, and return the code of the answer that has ended that."""
+        while pieces:
+            answer = await self._calls.ask_for_data(
+                station, PATIENCE_WALL_S, math.inf, kind, output, pieces[:BATCH_PIECES]
+            )
+            try:
+                batch = _decode_batch(answer.body) if answer.body else []
+            except UNDECODABLE:
+                self._host.reject("terrestrial", station, "its pieces cannot be read")
+                batch = []
+            if not batch:
+                return answer.code
+            self._take(station, *filter(None, batch[:BATCH_PIECES]))
+            pieces = self._lacking(output, pieces[len(batch) :])
+        return 200

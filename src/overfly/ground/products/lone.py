@@ -1,0 +1,106 @@
+"""Sees to it that every piece at a station is at a second station too, whoever leads and whichever sites are slow.
+
+A station forwards a piece to the sites of its job as it comes, and hears nothing of what becomes of it. The message may
+be lost, or those sites may be too slow to store it. So a station believes in the other copy only for `BELIEVE_S` after
+the last word of it. The piece is then *lone*. It is offered to the sites in their order, and then to the plain
+stations, until one says that it keeps it. Most pieces have gone with their job before that.
+
+Only the station whose turn it is may fetch. So a slow network carries one more copy at a time, and no more.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from overfly.dtn.index import Held
+from overfly.dtn.store import Store
+from overfly.ground.network import messages as msg
+from overfly.ground.network.membership import Membership
+from overfly.ground.network.stations import sites_for_pieces
+from overfly.ground.turns import InTurns
+from overfly.model.fleet import Fleet
+from overfly.model.messages import Unbacked
+from overfly.model.plan import Output
+from overfly.model.ports import Host
+
+BELIEVE_S = 600
+OFFER_AGAIN_S = 60
+OFFERS_PER_TURN = 3
+"""So many offers go to one station before it is the next one's turn, since any of them may be lost."""
+
+
+@dataclass(slots=True)
+class _Search:
+    """The search for another holder of one output's lone pieces."""
+
+    since_s: float
+    lone_count: int = 0
+    offers: int = 0
+    station: str = ""
+    """The station whose turn it is."""
+    asked: set[str] = field(default_factory=set)
+
+
+class LoneKeeper:
+    def __init__(
+        self,
+        host: Host,
+        fleet: Fleet,
+        store: Store,
+        membership: Membership,
+        tell: Callable[[str, msg.Message], None],
+    ) -> None:
+        self._host, self._fleet, self._store, self._membership = host, fleet, store, membership
+        self._tell = tell
+        self._searches: dict[Output, _Search] = {}
+        self._to_review = InTurns[str](host, self._review_job)
+        self._reviewed_s = host.now()
+
+    def tick(self) -> None:
+        if self._host.now() >= self._reviewed_s + OFFER_AGAIN_S:
+            self._reviewed_s = self._host.now()
+            self._searches = {o: search for o, search in self._searches.items() if self._store.pieces(o)}
+            self._to_review.add(self._store.jobs)
+
+    def is_offered(self, output: Output, station: str) -> bool:
+        return output in self._searches and self._searches[output].station == station
+
+    def confirmed(self, word: msg.Keeping) -> None:
+        """Take in which pieces another station keeps. It counts only if it was asked, so no stranger ends a search."""
+        if (search := self._searches.get(word.output)) is None or word.station not in search.asked:
+            return
+        here = self._store.pieces(word.output)
+        for held in filter(None, map(here.get, word.pieces)):
+            held.seen(word.station, min(word.at_s, self._host.now()))
+        self._lone_pieces(word.output)
+
+    def unbacked(self) -> Unbacked | None:
+        """Return the count of the pieces for which the first offer has found no other holder, if there are any."""
+        searches = [search for search in self._searches.values() if search.offers > 1]
+        if not searches:
+            return None
+        return Unbacked(sum(search.lone_count for search in searches), min(s.since_s for s in searches))
+
+    def _lone_pieces(self, output: Output) -> list[Held]:
+        """Return the lone pieces of `output`, and begin or end the search for another holder accordingly."""
+        now_s = self._host.now()
+        if lone := [h for h in self._store.pieces(output).values() if h.other_holder_s < now_s - BELIEVE_S]:
+            self._searches.setdefault(output, _Search(now_s)).lone_count = len(lone)
+        else:
+            self._searches.pop(output, None)
+        return lone
+
+    def _review_job(self, job: str) -> None:
+        for output in self._store.jobs.get(job, ()):
+            if (lone := self._lone_pieces(output)) and (stations := self._in_order(job)):
+                search = self._searches[output]
+                search.station = stations[search.offers // OFFERS_PER_TURN % len(stations)]
+                search.offers += 1
+                search.asked.add(search.station)
+                pieces = tuple(sorted(held.piece.index for held in lone))
+                self._tell(search.station, msg.OfferLone(self._host.name, output, pieces))
+
+    def _in_order(self, job: str) -> list[str]:
+        """Return the stations that may take a copy. Only a leader hears the plain ones, so each is worth a try."""
+        plain = (station.name for station in self._fleet.stations if not station.control)
+        left_out = {self._host.name, *self._fleet.off_duty(self._host.now())}
+        return [name for name in (*sites_for_pieces(self._membership, job), *plain) if name not in left_out]

@@ -6,6 +6,8 @@ import pytest
 
 from overfly.audit.verdict import Rule
 from tests.audit.records import WORKER, Draft
+from tests.audit.test_feasibility import make_late
+from tests.audit.test_variation import LARGE_OUTPUT, held_up, vary
 
 
 def with_ground(
@@ -155,3 +157,22 @@ def test_a_download_shares_the_lines_too(draft: Draft) -> None:
     draft.passes()
     draft.events[-1]["t"] = 329
     draft.breaks(Rule.LINE, "a part of a download")
+
+
+@pytest.mark.parametrize(
+    ("sender", "is_excuse"), [("alpha", True), ("gamma", False), (WORKER, False), (None, False)]
+)
+def test_a_large_output_is_in_the_way_on_a_line_inwards_only_while_its_sender_has_it(
+    draft: Draft, sender: str | None, is_excuse: bool
+) -> None:
+    with_ground(draft)
+    vary(draft, output_size=1.2)
+    for line in draft.events:
+        if line.get("step") == "mask" and "size_mb" in line:
+            line["size_mb"] = 720
+    make_late(draft)
+    draft.job["deadline_s"] = 311
+    draft.event("booked")["nodes"].append("beta")
+    draft.event("stored", node="beta")["t"] = 324
+    held_up(draft, 320.5, LARGE_OUTPUT | {"sender": sender}, "beta")
+    assert draft.verdict().counts[Rule.LATE] == (not is_excuse)

@@ -66,6 +66,8 @@ class Network:
     def _hear(self, station: str, message: msg.Message) -> None:
         if isinstance(message, msg.AskTurn):
             self._tell(message.station, self.lines[station].grant(message))
+        elif isinstance(message, msg.SlotLost):
+            self.lines[station].explain(message)
         else:
             self.lines[station].answered(message)
 
@@ -220,9 +222,10 @@ def test_a_request_for_a_turn_that_comes_twice_takes_the_line_once() -> None:
 def held_up(sender: str, slot: msg.Slot, *, is_oversize: bool = True) -> list[tuple[str, str, list[str]]]:
     """Return what is logged when a piece from `A` needs 28 s for a slot of 20, and the next loses its `slot`."""
     network, logged, crossed = Network(), [], set()
+    for machine in network.machines.values():
+        machine.log = lambda _, **fields: logged.append(fields)
 
     def carry(sender: str, job: str, size_mb: float, slot: msg.Slot, *, is_oversize: bool) -> None:
-        network.machines[sender].log = lambda _, **fields: logged.append(fields)
         piece = replace(data_bundle().piece, output=Output(job, "ortho", 1), is_oversize=is_oversize)
         bundle, arrive = replace(data_bundle(), piece=piece), partial(crossed.add, job)
         network.lines[sender].carry(
@@ -236,7 +239,9 @@ def held_up(sender: str, slot: msg.Slot, *, is_oversize: bool = True) -> list[tu
     return [(one["kind"], one["job"], one["jobs"]) for one in logged]
 
 
-def test_a_piece_that_an_oversize_one_pushes_off_its_slot_has_its_job_named() -> None:
-    assert held_up(A, msg.Slot(20, 35, 0)) == [("large_output", "first", ["next"])]
-    assert held_up(A, msg.Slot(20, 35, 0), is_oversize=False) == []
-    assert held_up(A, msg.Slot(40, 45, 0)) == []
+@pytest.mark.parametrize("sender", [A, C], ids=["from the same station", "from another"])
+def test_a_piece_that_an_oversize_one_pushes_off_its_slot_has_its_job_named(sender: str) -> None:
+    assert held_up(sender, msg.Slot(20, 35, 0)) == [("large_output", "first", ["next"])]
+    assert held_up(sender, msg.Slot(20, 35, 0), is_oversize=False) == []
+    assert held_up(sender, msg.Slot(40, 45, 0)) == []
+    assert held_up(sender, msg.Slot(20, 40, 0)) == []

@@ -112,6 +112,8 @@ class Failure(Logged):
     peer: str | None = None
     start: float | None = None
     """With `step`, these name the step, output or contact that was worse than its figure: see `variation.py`."""
+    sender: str | None = None
+    """The station from which a large output was crossing the line to this one."""
     store: str | None = None
     by: str | None = None
     """The satellite whose room was taken, and the job whose data took that room or a link's time."""

@@ -90,6 +90,12 @@ def _span_s(audit: Audit, failure: Failure) -> tuple[float, float]:
         return contact.start_s, contact.end_s
     job = audit.job(failure.job)
     assert job is not None
+    if failure.kind == "large_output" and failure.sender is not None:
+        if not (audit.fleet.ground and audit.stations.issuperset((node, failure.sender))):
+            return never
+        node = (
+            failure.sender
+        )  # The output is on the line inwards before it is stored, and its sender holds it then.
     events = [
         e for e in audit.record.job_events.get(job.key, ()) if e.node == node and e.t <= failure.t + SKEW_S
     ]

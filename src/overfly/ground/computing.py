@@ -86,6 +86,8 @@ class ComputingStation(StationCore, Worker):
                     self.custody.copies.suspect(self.membership.silent_since_s())
                     peer = held_there.source_route.route[0].to
                     self.custody.signal(peer, CustodySignal(accepted=(held_there.sequence,)))
+            case msg.SlotLost():
+                self.line.explain(message)
             case msg.LinePiece() if self._has_just_crossed(message):
                 bundle = DataBundle(message.piece, message.source_route, message.data, message.sequence)
                 self._take(message.station, bundle)

@@ -34,6 +34,7 @@ _FROM_ANY_STATION = (
     msg.AskRemoved,
     msg.AskTurn,
     msg.TurnAnswer,
+    msg.SlotLost,
     msg.LinePiece,
     msg.LineSignal,
     msg.Reply,
@@ -115,6 +116,9 @@ def _check_content(fleet: Fleet, sender: str, message: msg.Message, now_s: float
             _check_turn(message, now_s)
         case msg.TurnAnswer():
             vetting.check_past(now_s, message.until_s)
+        case msg.SlotLost():
+            require(is_name(message.job), "a job has no valid name")
+            vetting.check_times(message.start_s)
 
 
 def _check_report(report: msg.StationReport, now_s: float) -> None:
@@ -133,3 +137,5 @@ def _check_turn(asked: msg.AskTurn, now_s: float) -> None:
     require(0 <= asked.later_s <= vetting.LONGEST_S, "a time is out of range")
     if asked.slot:
         vetting.check_times(asked.slot.start_s, asked.slot.end_s, asked.slot.issued_s)
+    if asked.oversize:
+        vetting.check_output(asked.oversize)

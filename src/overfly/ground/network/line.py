@@ -9,6 +9,8 @@ that one of those cannot make a piece miss its slot. In idle time, the jobs that
 delivered products. A piece may still be on its way when a repair gives its slot to another job, so of two slots that
 overlap, the one that was booked later goes first. A turn that is refused, or that has no answer, is asked for again.
 
+If an oversize piece costs another its slot, that is logged at the end of the line which the two have shared.
+
 Lag at either end costs only the time that it takes. A turn is refused only if the line is taken, never for having been
 asked late, and an answer counts for as long as its station does not count as silent.
 
@@ -20,6 +22,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from itertools import count
+from typing import NamedTuple
 
 from overfly.dtn.hold_ups import log_hold_up
 from overfly.ground.network import messages as msg
@@ -47,6 +50,18 @@ _PUSHED_S = 3 * ON_TIME_S
 _BUSY_S = AHEAD_S / 2
 """A line is said to be busy for no longer than this, and is then asked again. A far later time is not believed."""
 _ROUNDING_S = 1e-6
+
+
+class _Overrun(NamedTuple):
+    """An oversize output from `sender` that has kept a line past its slot."""
+
+    output: Output
+    sender: str
+    until_s: float
+
+    def has_pushed(self, due_s: float, now_s: float) -> bool:
+        """Return whether it is to blame for what was due at `due_s`, and is found late at `now_s`."""
+        return self.until_s > max(due_s, now_s - _PUSHED_S)
 
 
 @dataclass(slots=True)
@@ -77,8 +92,9 @@ class Line:
         """For each peer, the slot of the last piece that it began to send in one, and when that will have crossed."""
         self._answers: dict[str, msg.TurnAnswer] = {}
         """The latest answer to each peer. A request that comes twice gets it again, and takes no second turn."""
-        self._overrun: tuple[Output, float] | None = None
-        """The latest oversize output that has kept the line outwards past its slot, and until when."""
+        self._overrun_out: _Overrun | None = None
+        self._overrun_in: _Overrun | None = None
+        """The latest oversize output that has kept the line past its slot, outwards and inwards."""
 
     # Sending
 
@@ -148,17 +164,21 @@ class Line:
         return max(queued.ready_s, 0 if queued.slot else self._busy_until_s.get(queued.crossing.peer, 0))
 
     def _lose_slot(self, queued: Queued) -> None:
-        if (bundle := queued.crossing.bundle) and (oversize := self._to_blame(queued, bundle)):
-            job = bundle.piece.output.job
-            log_hold_up(self._host.log, "large_output", [self._host.name], [job], oversize)
+        if (bundle := queued.crossing.bundle) and queued.slot:
+            job, name = bundle.piece.output.job, self._host.name
+            if oversize := self._to_blame(queued):
+                log_hold_up(self._host.log, "large_output", [name], [job], oversize)
+            else:
+                self._tell(queued.crossing.peer, msg.SlotLost(name, job, queued.slot.start_s))
         self.queue.take_slot_from(queued)
 
-    def _to_blame(self, queued: Queued, bundle: DataBundle) -> Output | None:
-        """Return the oversize output that has cost a piece its slot: its own, or one that ran into that slot."""
-        if bundle.piece.is_oversize:
+    def _to_blame(self, queued: Queued) -> Output | None:
+        """Return the oversize output that keeps a piece from its slot: its own, or one that has run into that slot."""
+        bundle, overrun = queued.crossing.bundle, self._overrun_out
+        if bundle and bundle.piece.is_oversize:
             return bundle.piece.output
-        output, until_s = self._overrun or (None, -math.inf)
-        return output if until_s > max(queued.ready_s, self._host.now() - _PUSHED_S) else None
+        is_pushed = overrun and overrun.has_pushed(queued.ready_s, self._host.now())
+        return overrun.output if overrun and is_pushed else None
 
     def _ask(self, queued: Queued, start_s: float) -> None:
         host, crossing, turn_id = self._host, queued.crossing, f"{self._boot_s}/{next(self._serial)}"
@@ -170,7 +190,7 @@ class Line:
         self._turns[turn_id] = _Turn(queued, start_s, duration_s, host.frozen_s)
         bundle = crossing.bundle
         if bundle and bundle.piece.is_oversize and queued.slot and self._out_s > queued.slot.end_s:
-            self._overrun = bundle.piece.output, self._out_s
+            self._overrun_out = _Overrun(bundle.piece.output, host.name, self._out_s)
         # A receiver that is to pass the piece on needs its route, even if it has the piece.
         piece = (
             (bundle.piece.output, bundle.piece.index)
@@ -179,8 +199,14 @@ class Line:
         )
         in_slot = self.queue.in_slot(queued.slot) if queued.slot else []
         same = (other for other in in_slot if other.crossing.peer == crossing.peer)
-        times = start_s, duration_s, queued.slot, sum(other.unasked_s for other in same)
-        self._tell(crossing.peer, msg.AskTurn(host.name, turn_id, *times, crossing.is_under_way, piece))
+        later_s = sum(other.unasked_s for other in same)
+        oversize = (
+            self._to_blame(queued) if queued.slot and self._out_s + later_s > queued.slot.end_s else None
+        )
+        times = start_s, duration_s, queued.slot, later_s
+        self._tell(
+            crossing.peer, msg.AskTurn(host.name, turn_id, *times, crossing.is_under_way, piece, oversize)
+        )
         host.at(host.now() + self._answer_s(), partial(self._note_overdue, turn_id))
 
     def _note_overdue(self, turn_id: str) -> None:
@@ -234,6 +260,10 @@ class Line:
             for slot, until_s in self._coming.values()
             if slot.displaces(asked.slot)
         ]
+        # As at the sender's end, a piece that runs over ends before the next slot's begins, or both might be late.
+        if asked.slot and (overrun := self._overrun_in) and overrun.sender != asked.station:
+            is_earlier = self._coming[overrun.sender][0].end_s <= asked.slot.start_s
+            kept_s += [overrun.until_s] if is_earlier else []
         free_s = max(start_s, *kept_s, -math.inf if asked.is_under_way else self._wanted_s + hold_s)
         if free_s > start_s + _ROUNDING_S or start_s > earliest_s + (
             ON_TIME_S if asked.slot else IDLE_WAIT_S
@@ -244,10 +274,21 @@ class Line:
             answer = msg.TurnAnswer(asked.turn_id, "granted", self._in_s)
             if asked.slot:
                 self._coming[asked.station] = asked.slot, self._in_s + asked.later_s
+            if asked.slot and asked.oversize:
+                until_s = min(self._in_s + asked.later_s, asked.slot.end_s + ON_TIME_S)
+                self._overrun_in = _Overrun(asked.oversize, asked.station, until_s)
         if asked.is_under_way:
             self._wanted_s = max(self._wanted_s, answer.until_s)
         self._answers[asked.station] = answer
         return answer
+
+    def explain(self, lost: msg.SlotLost) -> None:
+        """Log the cause of a lost slot, if it is another station's oversize piece. Only this end sees both."""
+        host, overrun = self._host, self._overrun_in
+        if overrun and overrun.has_pushed(lost.start_s, host.now()):
+            log_hold_up(
+                host.log, "large_output", [host.name], [lost.job], overrun.output, sender=overrun.sender
+            )
 
     def _catch_up_s(self) -> float:
         return max(CATCH_UP_S, SAMPLE_WALL_S * self._host.speed)

@@ -197,6 +197,8 @@ class AskTurn(codec.Message, frozen=True):
     """Whether the data's job is under way."""
     piece: tuple[Output, int] | None
     """The piece that is to come, if there is no need to send it to a station that has it."""
+    oversize: Output | None = None
+    """The oversize output for which the slot's pieces will end after it, if there is one."""
 
 
 class TurnAnswer(codec.Message, frozen=True):
@@ -206,6 +208,15 @@ class TurnAnswer(codec.Message, frozen=True):
     verdict: Literal["granted", "busy", "held"]
     until_s: float = 0
     """When the turn that is granted ends, or when to ask for the busy line again."""
+
+
+class SlotLost(codec.Message, frozen=True):
+    """Says that a piece of `job` has lost its slot on the receiver's line, for no cause that its sender knows."""
+
+    station: str
+    job: str
+    start_s: float
+    """When the slot began."""
 
 
 class LinePiece(codec.Message, frozen=True):
@@ -572,6 +583,7 @@ Message = (
     | StationTelemetry
     | AskTurn
     | TurnAnswer
+    | SlotLost
     | LinePiece
     | LineSignal
     | MissedPass

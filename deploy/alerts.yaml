@@ -50,6 +50,13 @@ groups:
           summary: "Failures have set back {{ $value | humanizePercentage }} of the jobs under way."
           runbook: docs/alerts.md#overflyjobssetback
 
+      - alert: OverflyLonePieces
+        expr: max by (job) (overfly_lone_piece_age_seconds) > 3600
+        labels: {severity: ticket}
+        annotations:
+          summary: "Some job data has had one holder for {{ $value | humanizeDuration }}, so one more failure may lose it."
+          runbook: docs/alerts.md#overflylonepieces
+
       - alert: OverflyProductsShortOfACopy
         expr: max by (job) (overfly_products_short_of_a_copy) > 0 or min by (job) (overfly_has_share) == 0
         for: 30m

@@ -60,6 +60,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [custody](custody.md) | two holders, without receipts that travel; one owner for copies; a relay's trail |
 | [pieces by real bytes](pieces-by-real-bytes.md), [signed outputs](signed-outputs.md) | outputs that outgrow their plans; proving who made a piece |
 | [lone pieces](lone-pieces.md) | lending unbooked storage for a second copy |
+| [lone pieces on the ground](lone-on-the-ground.md) | confirming copies between stations; one sync for many pieces; deletes that came back |
 | [slots after a cut](slots-after-a-cut.md) | how long to book a step that a battery has cut short |
 | [orders and incarnations](orders-and-incarnations.md) | why orders are kept in memory only |
 | [pauses](pauses.md) | how a satellite knows that it was frozen |

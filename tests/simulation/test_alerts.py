@@ -16,10 +16,12 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from overfly.api.metrics import Metrics
+from overfly.dtn.rations import Rations
 from overfly.model.ports import Room
 from overfly.model.real_sizes import product_bytes
 from overfly.simulation.machine import Machine
 from tests.fleets import EXAMPLES
+from tests.pieces import cut
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_outages import answer, service
 from tests.simulation.test_trail import BO, depose
@@ -99,7 +101,7 @@ def test_no_alert_fires_on_a_fleet_that_works_and_then_falls_silent_for_want_of_
     (prometheus := Prometheus(stage, tmp_path)).watch(240)
     assert len(stage.all("delivered")) == len(CROWD) and prometheus.most("telemetry_age_seconds") > 3600
     assert prometheus.most("jobs_late") == prometheus.most("jobs_set_back") == 0
-    assert prometheus.most("products_short_of_a_copy") == 0
+    assert prometheus.most("products_short_of_a_copy") == prometheus.most("lone_pieces") == 0
     prometheus.has_fired()
 
 
@@ -127,6 +129,28 @@ def test_losing_both_sites_of_a_product_pages_and_so_does_losing_the_majority(tm
     stage.strike("reboot", stage.leader(), for_s=30_000)
     prometheus.watch(15)
     prometheus.has_fired("SiteDown", "ProductsShortOfACopy", "ProductsMissing", "NoLeader")
+
+
+@pytest.mark.parametrize(
+    ("holder", "shape"), [("s-000", "dense"), ("oregon", "dense"), ("oregon", "ground-slow-lines")]
+)
+def test_pieces_that_no_other_node_takes_raise_an_alert_until_one_does(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, holder: str, shape: str
+) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=86_400), shape=shape)
+    stage.until("booked")
+    core = stage.world.machines[holder].core
+    for piece, data in cut(stage.plan("a").tasks[0].output, b"123", 3, 30, {"cap": 1}, 2e5):
+        core.store.take(piece, data, "s-001")
+    with monkeypatch.context() as all_disks_are_full:
+        all_disks_are_full.setattr(Rations, "allows", lambda *_: False)
+        core.send_spares(core.store.holdings("a"))
+        (prometheus := Prometheus(stage, tmp_path)).watch(110)
+    assert prometheus.most("lone_pieces") == 3 and prometheus.most("lone_piece_age_seconds") > 3600
+    stage.run(3600)
+    vitals = stage.world.machines[stage.leader()].core.vitals
+    assert vitals.lone_pieces == vitals.lone_age_s == 0
+    prometheus.has_fired("LonePieces")
 
 
 def test_what_an_operator_has_neglected_raises_alerts(tmp_path: Path, disk: SimpleNamespace) -> None:

@@ -65,6 +65,12 @@ class _Vitals(Collector):
                 vitals.jobs_late,
             ),
             ("jobs_set_back", "Jobs under way that a failure has set back.", vitals.jobs_set_back),
+            ("lone_pieces", "Pieces whose holders have found no node for a second copy.", vitals.lone_pieces),
+            (
+                "lone_piece_age_seconds",
+                "For how long the oldest of those had sought one, when its holder last reported.",
+                vitals.lone_age_s,
+            ),
             ("backup_age_seconds", "Mission time since the last backup, or since 0.", vitals.backup_age_s),
             ("elements_age_seconds", "The age of the oldest elements in use.", vitals.elements_age_s),
             (

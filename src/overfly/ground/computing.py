@@ -25,7 +25,15 @@ from overfly.ground.station import StationCore
 from overfly.model.bundles import Bundle, CustodySignal, DataBundle, SourceRoute
 from overfly.model.fleet import Fleet
 from overfly.model.identity import JobId
-from overfly.model.messages import BELIEVE_S, REPORT_PIECES_S, SKEW_S, GatherStrays, Holding, Telemetry
+from overfly.model.messages import (
+    BELIEVE_S,
+    REPORT_PIECES_S,
+    SKEW_S,
+    GatherStrays,
+    Holding,
+    Telemetry,
+    Unbacked,
+)
 from overfly.model.plan import Hop, Output, Task
 from overfly.model.ports import StationHost
 from overfly.satellite.assignment import Assignment
@@ -51,6 +59,9 @@ class ComputingStation(StationCore, Worker):
         # A line has no contacts, so a signal may outlast a restart. It must not then match another piece's number.
         self.custody.sequence = round(1000 * self.boot_s) << 20
         self._unreported: set[str] = set()
+        self._seeking_s: dict[Held, float] = {}
+        """Since when each piece has been sending a spare that no station has confirmed."""
+        self._seeking: Unbacked | None = None
         self._lag = LagWatch(host, fleet.policy.stations.lag_memory_s, self._has_work)
 
     def start(self) -> None:
@@ -216,6 +227,7 @@ class ComputingStation(StationCore, Worker):
                 if site != self.host.name
             ]
             for held in self.store.among([holding]):
+                self._seeking_s.setdefault(held, self.host.now())
                 self._spread([held], sites[:1] or self._untried_stations(held)[:1])
 
     def _untried_stations(self, held: Held) -> list[str]:
@@ -236,6 +248,12 @@ class ComputingStation(StationCore, Worker):
         """
         self.custody.copies.suspect(self.membership.silent_since_s())
         now_s = self.host.now()
+        self._seeking_s = {
+            held: at_s
+            for held, at_s in self._seeking_s.items()
+            if held.other_holder_s <= at_s and held.source_routes and self.store.holds(held)
+        }
+        self._seeking = Unbacked.of(self._seeking_s.values(), now_s)
         since_s = now_s - LEADERLESS_S
         is_unled = self.boot_s < since_s and self.membership.is_leaderless_since(since_s)
         for held in self.store.everything():
@@ -244,6 +262,9 @@ class ComputingStation(StationCore, Worker):
                 self, held.piece.output
             ):
                 self.send_spares((Holding(held.piece.output, (held.piece.number,)),))
+
+    def _unbacked(self) -> Unbacked | None:
+        return self._seeking
 
     def _spread(self, pieces: Iterable[Held], stations: Iterable[str]) -> None:
         """Send `pieces` to each of `stations` in idle time, unless they are on their way there already."""

@@ -29,7 +29,7 @@ from overfly.model import codec
 from overfly.model.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.job import Answer, Delivery
-from overfly.model.messages import Holding, MissedContact
+from overfly.model.messages import Holding, MissedContact, Unbacked
 from overfly.model.plan import Output
 from overfly.model.ports import StationHost, call_next_turn
 from overfly.model.timeouts import (
@@ -82,7 +82,7 @@ class StationCore(Agent):
         )
         self._lone = LoneKeeper(host, fleet, self.store, self.membership, self.tell)
         self._unwritten: list[msg.Forward] = []
-        """The pieces that have come unasked in this turn of the loop. They share one sync."""
+        """The pieces that have come unasked in this turn of the loop."""
         self._passes = StationPasses(host, contacts, self.links)
         self._for_leader = Outbox(host, lambda leader, encoded: host.tell(leader, encoded))
         self._is_asking_for_budgets = False
@@ -181,9 +181,7 @@ class StationCore(Agent):
             case msg.Uplink():
                 self.forwarder.forward(message.control_bundle)
             case msg.Forward():
-                if not self._unwritten:
-                    call_next_turn(self.host, self._take_unwritten)
-                self._unwritten.append(message)
+                self._gather(message)
             case msg.Offer():
                 self._transfer.offered(message)
             case msg.OfferLone():
@@ -192,7 +190,7 @@ class StationCore(Agent):
                 self._lone.confirmed(message)
             case msg.Fetch() | msg.FetchPieces() | msg.FetchLone() if self.calls.has_seen(message):
                 pass  # The bytes have been sent, and may still be on their way.
-            case msg.FetchLone() if not self._lone.is_offered(message.output, message.caller):
+            case msg.FetchLone() if not self._lone.lets_fetch(message.output, message.caller):
                 self.calls.reply(message, Answer(404))
             case msg.FetchPieces() | msg.FetchLone():
                 self._send_data(message, self._transfer.answer(message))
@@ -241,7 +239,11 @@ class StationCore(Agent):
             almanac=self.almanac.stamp,
             is_drained=self.is_drained,
             spare_bytes=self.store.account.spare_bytes,
+            unbacked=self._unbacked(),
         )
+
+    def _unbacked(self) -> Unbacked | None:
+        return self._lone.unbacked()
 
     def leader_changed(self) -> None:
         """Send a new leader the messages that it may lack, and a report on each job with pieces here."""
@@ -321,6 +323,14 @@ class StationCore(Agent):
     def _send_data(self, request: msg.Request, answer: Answer) -> None:
         if answer.body is None or not self.calls.is_repeat(request.caller, request.call_id):
             self.calls.reply(request, answer)
+
+    def _gather(self, forward: msg.Forward) -> None:
+        """Write a piece at once, unless it has had to wait. The others that have waited then share its sync."""
+        self._unwritten.append(forward)
+        if forward.sent_s >= self.host.now() - POLL_WALL_S * self.host.speed:
+            self._take_unwritten()
+        elif len(self._unwritten) == 1:
+            call_next_turn(self.host, self._take_unwritten)
 
     def _take_unwritten(self) -> None:
         forwards, self._unwritten = self._unwritten, []

@@ -8,6 +8,7 @@ the next one makes up for it.
 """
 
 import zlib
+from collections.abc import Collection
 
 from overfly.model import codec
 from overfly.model.almanac import FIRST_DIGEST, FleetVersion
@@ -324,10 +325,15 @@ class LonePieces(Extensible, frozen=True, array_like=True):
 
 
 class Unbacked(Extensible, frozen=True, array_like=True):
-    """How many of a node's pieces have found no second holder, and since when the first of them has sought one."""
+    """How many of a node's pieces have found no second holder, and for how long the first of them has sought one."""
 
     pieces: int
-    since_s: float
+    for_s: float
+
+    @classmethod
+    def of(cls, since_s: Collection[float], now_s: float) -> "Unbacked | None":
+        """Count the pieces that have each sought a holder since one of these times."""
+        return cls(len(since_s), now_s - min(since_s)) if since_s else None
 
 
 class Telemetry(Message, frozen=True, tag=0):
@@ -364,6 +370,7 @@ class Telemetry(Message, frozen=True, tag=0):
     """Whether the sender knows that it is leaving the fleet, and holds no job's data."""
     lags: bool = False
     """Whether the sender's host has lately been too slow for the clock."""
+    unbacked: Unbacked | None = None
 
 
 COMPRESS_FROM_BYTES = 8000

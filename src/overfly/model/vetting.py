@@ -19,7 +19,7 @@ from overfly.model.fields import is_name
 from overfly.model.fleet import GROUND, Fleet
 from overfly.model.job import Delivery
 from overfly.model.job_format import MAX_SIZE_MB, MAX_STEPS
-from overfly.model.messages import Detour, Holding, MissedContact, Report, Telemetry
+from overfly.model.messages import Detour, Holding, MissedContact, Report, Telemetry, Unbacked
 from overfly.model.plan import Output, Route
 
 AHEAD_S = 3600
@@ -143,6 +143,12 @@ def check_miss(fleet: Fleet, witness: str, miss: MissedContact, now_s: float) ->
         require(miss.cut_until_s <= miss.at_s + longest_s + AHEAD_S, "no contact lasts so long")
 
 
+def check_unbacked(unbacked: Unbacked | None) -> None:
+    if unbacked:
+        check_counts(unbacked.pieces)
+        check_times(unbacked.for_s)
+
+
 def check_telemetry(fleet: Fleet, telemetry: Telemetry, now_s: float) -> None:
     check_nodes(fleet, (telemetry.node,))
     check_past(now_s, telemetry.boot_s, telemetry.at_s, telemetry.damaged_s)
@@ -155,6 +161,7 @@ def check_telemetry(fleet: Fleet, telemetry: Telemetry, now_s: float) -> None:
     if telemetry.lone:
         require(not fleet.is_station(telemetry.node), "a station borrows no room")
         _check_amounts(telemetry.lone.borrowed_mb, telemetry.lone.wanted_mb)
+    check_unbacked(telemetry.unbacked)
     require(abs(telemetry.charge_wh or 0) <= MAX_SIZE_MB, "a charge is out of range")
     require(all(step.op in fleet.ops for step in telemetry.steps), "it has measured an unknown operation")
     _check_amounts(*(link.rate for link in telemetry.links))

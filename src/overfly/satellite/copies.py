@@ -51,7 +51,7 @@ from overfly.dtn.store import Store
 from overfly.model.bundles import ControlBundle, DataBundle, SourceRoute
 from overfly.model.contact import Contact
 from overfly.model.fleet import GROUND, Fleet
-from overfly.model.messages import BELIEVE_S, GatherStrays, Holding, Release, SuspectCopies
+from overfly.model.messages import BELIEVE_S, GatherStrays, Holding, Release, SuspectCopies, Unbacked
 from overfly.model.plan import Hop, Output
 from overfly.model.ports import Host
 from overfly.satellite.assignment import Assignment
@@ -188,6 +188,12 @@ class CopyKeeper:
     @property
     def is_crowded_out(self) -> bool:
         return any(want.crowded_contacts >= CROWDED_CONTACTS for want in self._wants.values())
+
+    def unbacked(self) -> Unbacked | None:
+        """Return the count of the lone pieces, if there are any."""
+        now_s = self._host.now()
+        since_s = (want.since_s for held, want in self._wants.items() if self._store.holds(held))
+        return Unbacked.of([at_s for at_s in since_s if at_s + LONE_S <= now_s], now_s)
 
     def review(self) -> None:
         """Offer a spare of each piece that wants one on the contacts that are up, the most in want first."""

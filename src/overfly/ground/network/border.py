@@ -88,6 +88,7 @@ def _check_content(fleet: Fleet, sender: str, message: msg.Message, now_s: float
         case msg.Heartbeat():
             vetting.check_times(message.boot_s)
             vetting.check_times(message.linked_s, or_never=True)
+            vetting.check_unbacked(message.unbacked)
         case msg.StationTelemetry():
             vetting.check_telemetry(fleet, message.telemetry, now_s)
         case msg.MissedPass():

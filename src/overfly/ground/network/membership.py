@@ -29,6 +29,7 @@ from overfly.ground.network.speeds import Speeds
 from overfly.ground.network.stand_in import StandIn
 from overfly.ground.network.stations import StationNews, Unread
 from overfly.model.fleet import Fleet
+from overfly.model.messages import Unbacked
 from overfly.model.ports import Seat, StationHost
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, LEADER_WALL_S, PATIENCE_WALL_S, SILENT_WALL_S
 
@@ -63,6 +64,8 @@ class Membership:
         self._spare_bytes: dict[str, float] = {}
         self.full: set[str] = set()
         """The stations whose last heartbeats said that their disks have nothing to spare."""
+        self.unbacked: dict[str, Unbacked | None] = {}
+        """What each station's last heartbeat said of its pieces that have no second holder."""
         self._site_beats: dict[str, Heartbeat] = {}
         """The latest heartbeat of each control site."""
         self._cannot_keep: dict[str, tuple[str, ...] | str] = {}
@@ -123,7 +126,7 @@ class Membership:
         if beat.is_repeat:
             self._busy_s.setdefault(beat.station, deque(maxlen=REPEATS_KEPT)).append(now_s)
         (self._behind.add if beat.is_repair_behind else self._behind.discard)(beat.station)
-        self._spare_bytes[beat.station] = beat.spare_bytes
+        self._spare_bytes[beat.station], self.unbacked[beat.station] = beat.spare_bytes, beat.unbacked
         (self.full.add if beat.spare_bytes <= 0 else self.full.discard)(beat.station)
         if beat.station in self._sites:
             self._site_beats[beat.station] = beat

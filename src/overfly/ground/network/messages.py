@@ -15,7 +15,7 @@ from overfly.model.codec import Extensible
 from overfly.model.denial import Denial
 from overfly.model.identity import FIRST_ERA, Era, JobId
 from overfly.model.job import Answer, Delivery, Job, Sight
-from overfly.model.messages import Holding, MissedContact, NewVersions, Telecommand, Telemetry
+from overfly.model.messages import Holding, MissedContact, NewVersions, Telecommand, Telemetry, Unbacked
 from overfly.model.outage import PlannedOutage
 from overfly.model.plan import BookedPass, Output
 from overfly.model.ports import Seat
@@ -124,6 +124,7 @@ class Heartbeat(codec.Message, frozen=True):
     """Whether the sender may be about to ask other sites to keep products for which it has no room."""
     is_paused: bool = False
     """Whether the leader has paused admission."""
+    unbacked: Unbacked | None = None
 
 
 class Versions(codec.Message, frozen=True):

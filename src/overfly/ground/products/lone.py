@@ -5,10 +5,11 @@ be lost, or those sites may be too slow to store it. So a station believes in th
 the last word of it. The piece is then *lone*. It is offered to the sites in their order, and then to the plain
 stations, until one says that it keeps it. Most pieces have gone with their job before that.
 
-Only the station whose turn it is may fetch. So a slow network carries one more copy at a time, and no more.
+Only the station whose turn it is may fetch. So a slow network is not flooded with copies.
 """
 
-from collections.abc import Callable
+import math
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from overfly.dtn.index import Held
@@ -24,8 +25,10 @@ from overfly.model.ports import Host
 
 BELIEVE_S = 600
 OFFER_AGAIN_S = 60
-OFFERS_PER_TURN = 3
-"""So many offers go to one station before it is the next one's turn, since any of them may be lost."""
+TURN_S = 3 * OFFER_AGAIN_S
+"""One station gets several offers before it is the next one's turn, since any of them may be lost."""
+SLOW_TURN_S = 7 * OFFER_AGAIN_S
+"""The turn of a station that has fetched once and said no more, since the bytes may still be on a slow network."""
 
 
 @dataclass(slots=True)
@@ -34,10 +37,18 @@ class _Search:
 
     since_s: float
     lone_count: int = 0
-    offers: int = 0
     station: str = ""
-    """The station whose turn it is."""
-    asked: set[str] = field(default_factory=set)
+    fetches: int = 0
+    """The station whose turn it is, and how often it has fetched."""
+    asked_s: dict[str, float] = field(default_factory=dict)
+    """When each station's last turn began."""
+
+    def take_turn(self, stations: Sequence[str], now_s: float) -> None:
+        """If the turn is over, give the next to the first of `stations` that has waited longest."""
+        turn_s = SLOW_TURN_S if self.fetches == 1 else TURN_S
+        if self.station not in stations or now_s >= self.asked_s[self.station] + turn_s:
+            self.station, self.fetches = min(stations, key=lambda name: self.asked_s.get(name, -math.inf)), 0
+            self.asked_s[self.station] = now_s
 
 
 class LoneKeeper:
@@ -61,12 +72,16 @@ class LoneKeeper:
             self._searches = {o: search for o, search in self._searches.items() if self._store.pieces(o)}
             self._to_review.add(self._store.jobs)
 
-    def is_offered(self, output: Output, station: str) -> bool:
-        return output in self._searches and self._searches[output].station == station
+    def lets_fetch(self, output: Output, station: str) -> bool:
+        """Count a fetch of lone pieces, and return whether it is the turn of that station."""
+        if (search := self._searches.get(output)) is None or search.station != station:
+            return False
+        search.fetches += 1
+        return True
 
     def confirmed(self, word: msg.Keeping) -> None:
         """Take in which pieces another station keeps. It counts only if it was asked, so no stranger ends a search."""
-        if (search := self._searches.get(word.output)) is None or word.station not in search.asked:
+        if (search := self._searches.get(word.output)) is None or word.station not in search.asked_s:
             return
         here = self._store.pieces(word.output)
         for held in filter(None, map(here.get, word.pieces)):
@@ -74,11 +89,13 @@ class LoneKeeper:
         self._lone_pieces(word.output)
 
     def unbacked(self) -> Unbacked | None:
-        """Return the count of the pieces for which the first offer has found no other holder, if there are any."""
-        searches = [search for search in self._searches.values() if search.offers > 1]
+        """Return the count of the pieces for which the first turn has found no other holder, if there are any."""
+        now_s = self._host.now()
+        searches = [search for search in self._searches.values() if search.since_s + TURN_S <= now_s]
         if not searches:
             return None
-        return Unbacked(sum(search.lone_count for search in searches), min(s.since_s for s in searches))
+        since_s = min(search.since_s for search in searches)
+        return Unbacked(sum(search.lone_count for search in searches), now_s - since_s)
 
     def _lone_pieces(self, output: Output) -> list[Held]:
         """Return the lone pieces of `output`, and begin or end the search for another holder accordingly."""
@@ -92,10 +109,7 @@ class LoneKeeper:
     def _review_job(self, job: str) -> None:
         for output in self._store.jobs.get(job, ()):
             if (lone := self._lone_pieces(output)) and (stations := self._in_order(job)):
-                search = self._searches[output]
-                search.station = stations[search.offers // OFFERS_PER_TURN % len(stations)]
-                search.offers += 1
-                search.asked.add(search.station)
+                (search := self._searches[output]).take_turn(stations, self._host.now())
                 pieces = tuple(sorted(held.piece.index for held in lone))
                 self._tell(search.station, msg.OfferLone(self._host.name, output, pieces))
 

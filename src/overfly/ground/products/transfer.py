@@ -10,7 +10,9 @@ None of this is confirmed. `lone.py` sees to the pieces that it leaves at one st
 import math
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
-from itertools import islice, takewhile
+from dataclasses import dataclass, field
+from itertools import groupby, islice
+from operator import itemgetter
 
 from overfly.dtn.index import Held
 from overfly.dtn.store import Store
@@ -28,8 +30,8 @@ from overfly.model.timeouts import PATIENCE_WALL_S
 
 PUSH_AGAIN_BYTES = 64 * 1024
 """More of an output than this is sent unasked only once, and then offered. Repeats would choke a slow network."""
-BATCH_PIECES, BATCH_BYTES = 64, 1_000_000
-"""A batch has at most so many pieces of one output, and ends with the piece that brings it to so many bytes."""
+BATCH_PIECES, BATCH_BYTES = 64, 256_000
+"""A batch has at most so many pieces of one output, and no more bytes unless it is a single piece."""
 MAX_OFFERED = 400_000
 """How many of one station's offered pieces are remembered: twice what a job may have. It offers the rest again."""
 
@@ -37,6 +39,23 @@ MAX_LONE_OFFERS = 1000
 """How many of one station's offers of lone pieces may wait. It repeats the rest."""
 
 _decode_batch = codec.decoder(list[bytes])
+
+
+@dataclass(slots=True)
+class _Queue:
+    """What one station has offered. Its lone pieces are fetched first."""
+
+    lone: dict[Output, tuple[int, ...]] = field(default_factory=dict)
+    pieces: dict[tuple[Output, int], None] = field(default_factory=dict)
+    is_running: bool = False
+
+    def next_run(self) -> tuple[Output, tuple[int, ...]]:
+        """Take out the first of `pieces`, as far as they are of one output and make one batch."""
+        output, run = next(groupby(self.pieces, itemgetter(0)))
+        indices = tuple(index for _, index in islice(run, BATCH_PIECES))
+        for index in indices:
+            del self.pieces[output, index]
+        return output, indices
 
 
 class PieceTransfer:
@@ -55,10 +74,8 @@ class PieceTransfer:
         self._is_site = host.name in fleet.sites
         self._is_stored, self._take, self._read = is_stored, take, read
         self._waiting_bytes = Counter[str]()
-        self._offered: dict[str, dict[tuple[Output, int], None]] = {}
-        """The pieces that are still to be fetched, for each station that is being fetched from."""
-        self._lone: dict[str, dict[Output, msg.OfferLone]] = {}
-        """The same for offers of lone pieces."""
+        self._queues: dict[str, _Queue] = {}
+        """What is still to be fetched, for each station that is being fetched from."""
 
     def send(self, pieces: Sequence[Held], sites: Sequence[str], push_bytes: float) -> None:
         """Send some pieces of one output to `sites`, or offer them if they have more than `push_bytes`."""
@@ -78,30 +95,31 @@ class PieceTransfer:
         here, batch, size_bytes = self._store.pieces(request.output), list[bytes](), 0
         for index in request.pieces[:BATCH_PIECES]:
             forward = self._forward(held) if (held := here.get(index)) else None
-            batch.append(msg.encode(forward) if forward else b"")
-            if (size_bytes := size_bytes + len(batch[-1])) >= BATCH_BYTES:
+            encoded = msg.encode(forward) if forward else b""
+            batch.append(encoded)
+            size_bytes += len(encoded)
+            if size_bytes + len(encoded) > BATCH_BYTES:  # An output's pieces are all of one size.
                 break
         return Answer(200, body=codec.encode(batch)) if size_bytes else Answer(404)
 
     def offered(self, offer: msg.Offer) -> None:
         if not self._is_site or self._store.account.is_refusing:
             return  # The pieces would cross only to be refused. They are offered again.
-        idle = offer.station not in self._offered
-        pieces = self._offered.setdefault(offer.station, {})
-        pieces.update(((offer.output, index), None) for index in offer.pieces[: MAX_OFFERED - len(pieces)])
-        if idle:
-            spawn(self._collect(offer.station))
+        queue = self._queues.setdefault(offer.station, _Queue())
+        wanted = offer.pieces[: MAX_OFFERED - len(queue.pieces)]
+        queue.pieces.update(((offer.output, index), None) for index in wanted)
+        if not queue.is_running:
+            spawn(self._collect(offer.station, queue))
 
     def offered_lone(self, offer: msg.OfferLone) -> None:
-        self._confirm(offer, offer.pieces)
-        if self._store.account.is_refusing or not self._lacking(offer.output, offer.pieces):
+        self._confirm(offer.station, offer.output, offer.pieces)
+        if self._store.account.is_refusing:
             return
-        idle = offer.station not in self._lone
-        offers = self._lone.setdefault(offer.station, {})
-        if len(offers) < MAX_LONE_OFFERS and sum(len(o.pieces) for o in offers.values()) < MAX_OFFERED:
-            offers[offer.output] = offer
-        if idle:
-            spawn(self._collect_lone(offer.station))
+        queue = self._queues.setdefault(offer.station, _Queue())
+        if len(queue.lone) < MAX_LONE_OFFERS and sum(map(len, queue.lone.values())) < MAX_OFFERED:
+            queue.lone[offer.output] = offer.pieces
+        if not queue.is_running:
+            spawn(self._collect(offer.station, queue))
 
     def fetch_again(self, forwards: Sequence[msg.Forward]) -> None:
         """Queue some pieces of one output, which one station has sent, to be fetched from it."""
@@ -139,41 +157,25 @@ class PieceTransfer:
         here = self._store.pieces(output)
         return () if self._is_stored(output) else tuple(index for index in pieces if index not in here)
 
-    def _confirm(self, offer: msg.OfferLone, pieces: Sequence[int]) -> None:
-        if kept := tuple(sorted(set(pieces).difference(self._lacking(offer.output, pieces)))):
-            self._calls.tell(
-                offer.station, msg.Keeping(self._host.name, offer.output, kept, self._host.now())
-            )
+    def _confirm(self, station: str, output: Output, pieces: Sequence[int]) -> None:
+        if kept := tuple(sorted(set(pieces).difference(self._lacking(output, pieces)))):
+            self._calls.tell(station, msg.Keeping(self._host.name, output, kept, self._host.now()))
 
-    async def _collect(self, station: str) -> None:
+    async def _collect(self, station: str, queue: _Queue) -> None:
         """Fetch the pieces that `station` has offered, and stop if it does not answer.
 
-        The station offers any remaining pieces again when the leader asks it to resend.
+        The station offers any remaining pieces again when the leader asks it to resend, or if they are lone.
         """
-        pieces = self._offered[station]
-        while pieces:
-            output, _ = next(iter(pieces))
-            first = list(
-                islice(takewhile(lambda place, output=output: place[0] == output, pieces), BATCH_PIECES)
-            )
-            for place in first:
-                del pieces[place]
-            wanted = self._lacking(output, (index for _, index in first))
-            if await self._fetch(station, msg.FetchPieces, output, wanted) == 503:
-                break
-        del self._offered[station]
-
-    async def _collect_lone(self, station: str) -> None:
-        """Fetch the lone pieces that `station` has offered, and stop if it does not answer."""
-        offers = self._lone[station]
-        while offers:
-            offer = offers.pop(next(iter(offers)))
-            wanted = self._lacking(offer.output, offer.pieces)
-            code = await self._fetch(station, msg.FetchLone, offer.output, wanted)
-            self._confirm(offer, wanted)
-            if code == 503:
-                break
-        del self._lone[station]
+        queue.is_running, code = True, 200
+        while (queue.lone or queue.pieces) and code != 503:
+            if queue.lone:
+                output = next(iter(queue.lone))
+                wanted = self._lacking(output, queue.lone.pop(output))
+                code = await self._fetch(station, msg.FetchLone, output, wanted)
+                self._confirm(station, output, wanted)
+            else:
+                code = await self._fetch(station, msg.FetchPieces, *queue.next_run())
+        del self._queues[station]
 
     async def _fetch(
         self,
@@ -182,8 +184,8 @@ class PieceTransfer:
         output: Output,
         pieces: tuple[int, ...],
     ) -> int:
-        """Fetch some pieces of one output in batches, and return the code of the answer that has ended that."""
-        while pieces:
+        """Fetch those of some pieces that are not here, in batches, and return the code of the last answer."""
+        while pieces := self._lacking(output, pieces):
             answer = await self._calls.ask_for_data(
                 station, PATIENCE_WALL_S, math.inf, kind, output, pieces[:BATCH_PIECES]
             )
@@ -195,5 +197,5 @@ class PieceTransfer:
             if not batch:
                 return answer.code
             self._take(station, *filter(None, batch[:BATCH_PIECES]))
-            pieces = self._lacking(output, pieces[len(batch) :])
+            pieces = pieces[len(batch) :]
         return 200

@@ -88,6 +88,7 @@ class Sequencer:
         host, fleet, contacts, router, membership, registry, tell, calls = site
         self._host, self._registry = host, registry
         self.shards = shards = Shards(host, term, shards_wanted(fleet))
+        self._membership = membership
         self.state = state = FleetKeeper(host, fleet, contacts, membership, shards)
         self.term = state.term
         won_s = host.now()
@@ -274,7 +275,12 @@ class Sequencer:
     def vitals(self) -> Vitals:
         jobs, is_paused = self.jobs.saved.values(), self.admissions.pause is not None
         vitals = vitals_of(
-            self.state, jobs, self.watch.telemetry_s, self._admin.backed_up_s, is_paused=is_paused
+            self.state,
+            jobs,
+            self._membership.unbacked,
+            self.watch.telemetry_s,
+            self._admin.backed_up_s,
+            is_paused=is_paused,
         )
         return self._versions.with_doubts(vitals)
 

@@ -152,6 +152,9 @@ class Node:
     def now(self) -> float:
         return 0
 
+    def at(self, time_s: float, callback: object) -> None:
+        pass
+
     def log(self, event: str, **fields: object) -> None:
         pass
 

@@ -95,6 +95,8 @@ class Line:
         self._overrun_out: _Overrun | None = None
         self._overrun_in: _Overrun | None = None
         """The latest oversize output that has kept the line past its slot, outwards and inwards."""
+        self._pushed: set[str] = set()
+        """The peers that have said, of the last turn in a slot, that it came behind an oversize piece."""
 
     # Sending
 
@@ -114,6 +116,8 @@ class Line:
         if (turn := self._turns.pop(answer.turn_id, None)) is None:
             return None
         queued = turn.queued
+        if queued.slot:
+            (self._pushed.add if answer.is_pushed else self._pushed.discard)(queued.crossing.peer)
         if turn.is_overdue:
             self._busy_until_s.pop(queued.crossing.peer, None)
             self._host.at(self._host.now(), self._advance)
@@ -168,7 +172,7 @@ class Line:
             job, name = bundle.piece.output.job, self._host.name
             if oversize := self._to_blame(queued):
                 log_hold_up(self._host.log, "large_output", [name], [job], oversize)
-            else:
+            elif queued.crossing.peer in self._pushed:
                 self._tell(queued.crossing.peer, msg.SlotLost(name, job, queued.slot.start_s))
         self.queue.take_slot_from(queued)
 
@@ -261,17 +265,19 @@ class Line:
             if slot.displaces(asked.slot)
         ]
         # As at the sender's end, a piece that runs over ends before the next slot's begins, or both might be late.
+        is_pushed = False
         if asked.slot and (overrun := self._overrun_in) and overrun.sender != asked.station:
+            is_pushed = overrun.has_pushed(asked.slot.start_s, self._host.now())
             is_earlier = self._coming[overrun.sender][0].end_s <= asked.slot.start_s
             kept_s += [overrun.until_s] if is_earlier else []
         free_s = max(start_s, *kept_s, -math.inf if asked.is_under_way else self._wanted_s + hold_s)
         if free_s > start_s + _ROUNDING_S or start_s > earliest_s + (
             ON_TIME_S if asked.slot else IDLE_WAIT_S
         ):
-            answer = msg.TurnAnswer(asked.turn_id, "busy", min(free_s, self._host.now() + _BUSY_S))
+            answer = msg.TurnAnswer(asked.turn_id, "busy", min(free_s, self._host.now() + _BUSY_S), is_pushed)
         else:
             self._in_s = start_s + asked.duration_s
-            answer = msg.TurnAnswer(asked.turn_id, "granted", self._in_s)
+            answer = msg.TurnAnswer(asked.turn_id, "granted", self._in_s, is_pushed)
             if asked.slot:
                 self._coming[asked.station] = asked.slot, self._in_s + asked.later_s
             if asked.slot and asked.oversize:

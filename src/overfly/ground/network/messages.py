@@ -209,10 +209,12 @@ class TurnAnswer(codec.Message, frozen=True):
     verdict: Literal["granted", "busy", "held"]
     until_s: float = 0
     """When the turn that is granted ends, or when to ask for the busy line again."""
+    is_pushed: bool = False
+    """Whether an oversize piece has kept the line into the slot of this turn."""
 
 
 class SlotLost(codec.Message, frozen=True):
-    """Says that a piece of `job` has lost its slot on the receiver's line, for no cause that its sender knows."""
+    """Says that a piece of `job` has lost its slot on the receiver's line, where it was told that it was pushed."""
 
     station: str
     job: str

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 from contextlib import ExitStack, suppress
 from functools import partial
 from typing import Any
+from unittest.mock import Mock
 
 import pytest
 import uvloop
@@ -17,7 +18,7 @@ from overfly.model.plan import Plan, Reservations
 from overfly.model.refusals import Refusal
 from overfly.runtime.layout import lay_out_locally
 from overfly.runtime.node.lending import Borrower, Lender
-from overfly.runtime.node.planners import PlannerPool, start_fork_server
+from overfly.runtime.node.planners import Loan, PlannerPool, start_fork_server
 from overfly.runtime.node.terrestrial import OFFER, Terrestrial
 from overfly.security.rejections import Rejections
 from tests.credentials import identity_of
@@ -65,7 +66,7 @@ class Hosts:
         )
 
     def borrow(self, site: Site, *, is_apart: bool = True) -> Site:
-        borrowing = site.borrower.run(lambda: site.leads, WORKERS, [self.lender] * is_apart)
+        borrowing = site.borrower.run(lambda: site.leads, WORKERS, [self.lender] * is_apart, lambda _: True)
         self._tasks.append(asyncio.create_task(borrowing))
         return site
 
@@ -154,6 +155,32 @@ def test_two_sites_that_both_believe_to_lead_get_no_plan_on_the_others_ledger() 
                     assert answers[-1] == saying(name)
 
     with_hosts(scenario)
+
+
+def test_a_site_that_is_not_heard_is_not_borrowed_from() -> None:
+    async def scenario(hosts: Hosts) -> None:
+        asked: list[str] = []
+        site = hosts.first
+        borrowing = site.borrower.run(
+            lambda: True, WORKERS, [hosts.lender], lambda name: bool(asked.append(name))
+        )
+        running = asyncio.create_task(borrowing)
+        await until(lambda: len(asked) > 2)
+        running.cancel()
+        assert not site.events and not site.pool.loans
+
+    with_hosts(scenario)
+
+
+def test_a_lender_gets_no_request_until_it_has_spoken_during_the_loan() -> None:
+    """It may have been frozen since its offer, as a leader's host that has just been replaced often is."""
+    pool, loan = PlannerPool(Mock(), Mock(), Mock()), Loan(Mock(), "frozen")
+    pool.hear_offer(loan, WORKERS)
+    pool.begin_loan(loan)
+    pool.plan(request("k"))
+    assert not loan.tasks
+    pool.hear_offer(loan, WORKERS)
+    assert len(loan.tasks) == 1
 
 
 def test_a_plain_station_may_not_lend() -> None:

@@ -4,6 +4,8 @@
   lenders in advance, and one can come or go at any time.
 - A *loan* begins when the leader sends a reset on that connection. All reservations follow, and then every change, in
   order. The leader sends each change once to a lender, which passes it on to its workers.
+- A lender gets its first request once it has spoken since the loan began. Until then it has long to take in the ledger,
+  and no job may wait on that.
 - The lender's replicas therefore cannot miss a change: any failure that would lose one also ends the connection.
 - A lender's workers serve whoever reset them last, so they stay warm from one leader to the next.
 - The leader checks and commits every proposed plan itself, and asks again if a loan ends. So a lender that is dead,
@@ -48,8 +50,10 @@ class Borrower:
         self._pool, self._is_cut_from, self._log = pool, is_cut_from, log
         self._offers: dict[str, Loan] = {}
 
-    async def run(self, leads: Callable[[], bool], wanted: int, apart: Collection[str]) -> None:
-        """Borrow from every host that only plans, and from the sites `apart` until there are `wanted` workers.
+    async def run(
+        self, leads: Callable[[], bool], wanted: int, apart: Collection[str], hears: Callable[[str], bool]
+    ) -> None:
+        """Borrow from every host that only plans, and from the sites `apart` that it `hears`, up to `wanted` workers.
 
         Only a leader that can start no worker of its own borrows from any site.
         """
@@ -63,10 +67,15 @@ class Borrower:
                 continue
             for name, offer in sorted(self._offers.items(), key=lambda item: not is_planning_host(item[0])):
                 is_needed = (name in apart and pool.workers < wanted) or stranded_wall_s > SILENT_WALL_S
-                if offer.workers and offer not in pool.loans and (is_needed or is_planning_host(name)):
+                if (
+                    offer.workers
+                    and offer not in pool.loans
+                    and (is_planning_host(name) or (is_needed and hears(name)))
+                ):
                     self._log("planner_borrowed", lender=name, workers=offer.workers)
                     offer.patience_wall_s, stranded_wall_s = PATIENCE_WALL_S, 0
                     pool.begin_loan(offer)
+                    offer.say(AskOffer())
 
     async def hear(self, lender: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         """Attend to a lender's connection until it ends."""
@@ -77,7 +86,7 @@ class Borrower:
             while (word := await channel.receive()) and not self._is_cut_from(lender):
                 loan.patience_wall_s = CALL_WALL_S if loan in self._pool.loans else FROZEN_WALL_S
                 if isinstance(word, Offer):
-                    loan.workers = word.workers
+                    self._pool.hear_offer(loan, word.workers)
                 else:
                     self._pool.hear_lender(loan, word)
         finally:

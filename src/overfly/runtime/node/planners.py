@@ -184,6 +184,8 @@ class Loan(_Replica):
         super().__init__(channel)
         self.lender, self.workers = lender, 0
         self.tasks: dict[int, _Task] = {}
+        self.is_ready = False
+        """Whether the lender has spoken since the loan began."""
         self.patience_wall_s = FROZEN_WALL_S
         """For how much longer the lender may be silent."""
 
@@ -332,6 +334,9 @@ class PlannerPool:
     def begin_loan(self, loan: Loan) -> None:
         self._fill(loan)
         self.loans.append(loan)
+
+    def hear_offer(self, loan: Loan, workers: int) -> None:
+        loan.workers, loan.is_ready = workers, loan in self.loans
         self._dispatch()
 
     def hear_lender(self, loan: Loan, outcome: Outcome) -> None:
@@ -387,7 +392,9 @@ class PlannerPool:
     def _ask_lenders(self, *, only_plan: bool) -> None:
         """Give tasks to the idle workers of one kind of lender. What is borrowed is never lent on."""
         loans = [
-            loan for loan in self.loans if is_planning_host(loan.lender) == only_plan and self._user is self
+            loan
+            for loan in self.loans
+            if loan.is_ready and is_planning_host(loan.lender) == only_plan and self._user is self
         ]
         while self._queue and (free := [loan for loan in loans if len(loan.tasks) < loan.workers]):
             loan, task = (

@@ -232,6 +232,7 @@ class NodeProcess:
                 lambda: core.claims_term,
                 workers_wanted(self._fleet),
                 sites_apart(self._deployment, self._name),
+                core.membership.hears,
             ),
             lender.run(sites),
         )

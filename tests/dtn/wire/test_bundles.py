@@ -62,6 +62,21 @@ def test_a_signal_is_administrative_record_13_with_runs() -> None:
     assert cbor2.loads(payload[4]) == [13, {1: [[1, 4, 3], [1, 9, 1]], -1: [[1, 7, 1]]}]
 
 
+@pytest.mark.parametrize("bundle", SAMPLES)
+def test_no_block_tells_a_relay_that_does_not_know_it_to_delete_it_or_the_bundle(bundle: Bundle) -> None:
+    assert {flags for _, _, flags, *_ in cbor2.loads(encode(bundle))[1:]} == {0}
+
+
+@pytest.mark.parametrize(
+    ("counts", "numbers"),
+    [([2, 1, 2], (5, 6, 8, 9)), ([1, 2**40, 1, 3], (5, 6 + 2**40)), ([0, 1, 1], (6,)), ([], ())],
+)
+def test_a_run_may_have_gaps_as_ion_writes_them(counts: list[int], numbers: tuple[int, ...]) -> None:
+    primary, payload = cbor2.loads(encode(CustodySignal()))
+    payload[4] = cbor2.dumps([13, {1: [[1, 5, counts], [1, 1, 1]], -1: [[1, 2, [1, 1, 1]]]}])
+    assert decode(forge([primary, payload])) == CustodySignal((*numbers, 1), (2, 4))
+
+
 def test_the_custody_block_type_is_a_setting() -> None:
     fleet = replace(FLEET, settings=convert({"custody_block": 194}, Settings, "[overfly]"))
     data = Codec(fleet, A).encode(data_bundle(), B, 0)
@@ -120,9 +135,10 @@ def test_a_bundle_for_another_node_is_refused() -> None:
         Codec(FLEET, A).decode(encode(control_bundle()))
 
 
-def test_a_huge_run_is_refused_before_it_is_spelled_out() -> None:
+@pytest.mark.parametrize("length", [2**60, [1, 1, 2**64 - 1], [60_000, 1, 60_000]])
+def test_a_huge_run_is_refused_before_it_is_spelled_out(length: object) -> None:
     primary, payload = cbor2.loads(encode(CustodySignal()))
-    payload[4] = cbor2.dumps([13, {1: [[1, 0, 2**60]]}])
+    payload[4] = cbor2.dumps([13, {1: [[1, 0, length]]}])
     with pytest.raises(WireError, match="more than"):
         decode(forge([primary, payload]))
 

@@ -7,6 +7,8 @@ the destination of the whole route are in a private extension block.
     control bundle                               block 193: its envelope          payload: its body
     custody signal                                                                payload: administrative record 13
 
+No block is flagged as essential, since another agent that relays the bundle would then have to delete it.
+
 Endpoints are written as `dtn://NAME/`, or as `ipn:NUMBER.0` in a fleet that sets `first_ipn`. Both are always read.
 
 `decode` checks all types and numbers, so a core can trust them. It checks node names only in a data bundle, whose
@@ -111,7 +113,7 @@ class Codec:
             lifetime_ms=int(min(max(lifetime_s, 0), _MAX_LIFETIME_S) * 1000),
         )
         parts = [
-            Block(type=kind, number=number, flags=ESSENTIAL, data=content)
+            Block(type=kind, number=number, data=content)
             for number, (kind, content) in enumerate(extensions.items(), start=PAYLOAD + 1)
         ]
         return blocks.frame(primary, [*parts, Block(type=PAYLOAD, number=PAYLOAD, data=payload)])

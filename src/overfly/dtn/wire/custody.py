@@ -2,8 +2,10 @@
 
 A data bundle asks for custody with an extension block. The answer is administrative record 13, which maps a
 disposition to runs of sequence numbers: `[13, {1: [[sequence id, first, length], ...], -1: [...]}]`.
+In place of a length, ION writes a list of counts, of numbers that are in the run and out of it by turns.
 """
 
+from itertools import accumulate, groupby, pairwise
 from typing import Final, Literal
 
 from msgspec import Struct
@@ -36,7 +38,11 @@ class CustodyRequest(Struct, array_like=True, forbid_unknown_fields=True, gc=Fal
 class _Run(Struct, array_like=True, forbid_unknown_fields=True, gc=False):
     sequence_id: Literal[1]
     first: Unsigned
-    length: Unsigned
+    length: Unsigned | list[Unsigned]
+
+    def ranges(self) -> list[range]:
+        counts = [self.length] if isinstance(self.length, int) else self.length
+        return [range(*edges) for edges in pairwise(accumulate(counts, initial=self.first))][::2]
 
 
 class SignalRecord(Struct, array_like=True, forbid_unknown_fields=True):
@@ -51,20 +57,18 @@ def write_signal(signal: CustodySignal) -> bytes:
 
 def read_signal(data: bytes) -> CustodySignal:
     dispositions = read(data, SignalRecord, "custody signal").dispositions
-    if sum(run.length for runs in dispositions.values() for run in runs) > MAX_ANSWERS:
+    if (
+        sum(it.stop - it.start for runs in dispositions.values() for run in runs for it in run.ranges())
+        > MAX_ANSWERS
+    ):
         raise WireError(f"custody signal: answers more than {MAX_ANSWERS} data bundles")
     return CustodySignal(*(_numbers(dispositions.get(code, [])) for code in (_ACCEPTED, _REFUSED, _AGAIN)))
 
 
 def _runs(numbers: tuple[int, ...]) -> list[_Run]:
-    runs: list[_Run] = []
-    for number in numbers:
-        if runs and number == runs[-1].first + runs[-1].length:
-            runs[-1].length += 1
-        else:
-            runs.append(_Run(SEQUENCE_ID, number, 1))
-    return runs
+    runs = (list(run) for _, run in groupby(enumerate(numbers), lambda pair: pair[1] - pair[0]))
+    return [_Run(SEQUENCE_ID, run[0][1], len(run)) for run in runs]
 
 
 def _numbers(runs: list[_Run]) -> tuple[int, ...]:
-    return tuple(number for run in runs for number in range(run.first, run.first + run.length))
+    return tuple(number for run in runs for numbers in run.ranges() for number in numbers)

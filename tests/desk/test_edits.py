@@ -12,6 +12,7 @@ from overfly.api.waiting import IS_WAITING
 from overfly.desk import progress
 from overfly.desk.app import make_app
 from overfly.desk.books import news_prefix
+from overfly.desk.courier import Trouble
 from overfly.ground.network.tickets import always_waiting
 from overfly.model.principal import Principal
 from overfly.orders.order import Order, StandingOrder
@@ -227,8 +228,12 @@ async def test_a_start_that_has_no_date_in_utc_is_refused_by_its_name(starts: st
 
 @played
 async def test_later_messages_wait_for_that_of_an_order_which_was_not_taken() -> None:
-    async def post(hook: Webhook, its_id: str, body: bytes) -> str | None:
-        return "it answered 500" if world.now_s < 12 * HOUR_S else await World.post(world, hook, its_id, body)
+    async def post(hook: Webhook, its_id: str, body: bytes) -> Trouble | None:
+        return (
+            Trouble("it answered 500")
+            if world.now_s < 12 * HOUR_S
+            else await World.post(world, hook, its_id, body)
+        )
 
     world, keys = World(), [f"k{n}" for n in range(6)]
     world.post, world.refusal_of = post, lambda job: NO_ROOM if job.key.startswith("k") else None

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from overfly.desk.books import Books
 from overfly.desk.clerk import Clerk
+from overfly.desk.courier import Trouble
 from overfly.desk.desk import Desk
 from overfly.desk.ground_control import FleetFacts, GroundControl, StationFacts
 from overfly.desk.schedules import first_period
@@ -225,17 +226,17 @@ class World:
         )
         return JobHistory(record, job, (), tasks, ())
 
-    async def post(self, hook: Webhook, its_id: str, body: bytes) -> str | None:
+    async def post(self, hook: Webhook, its_id: str, body: bytes) -> Trouble | None:
         self._tries += 1
         self.urls.add(hook.url)
         if hook.name == "fitful" and self._tries % 3 == 0:
-            return "it answered 500"
+            return Trouble("it answered 500")
         if hook.name == "dead":
             await asyncio.Future()
         try:
             return await self.call(lambda: self.posts.update([(hook.key, its_id, body)]))
         except Unavailable:
-            return "it did not answer"
+            return Trouble("it did not answer")
 
     def write(self, job: JobRecord) -> None:
         self._cursor += 1

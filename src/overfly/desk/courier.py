@@ -3,13 +3,19 @@
 A message is tried until its receiver answers 2xx, and only then noted as delivered. Its id follows from what has ended,
 so it is the same at every try and from every site. The jobs' messages come from the stream of changes, in which the
 webhook has a cursor, so nothing piles up for a receiver that is away.
+
+As Standard Webhooks asks, a receiver's `Retry-After` is kept to, and one that answers 410 is no longer called.
 """
 
 import asyncio
+import math
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from datetime import UTC, datetime
+from email.utils import parsedate_to_datetime
 from functools import cache
+from typing import NamedTuple
 
 import httpx
 import msgspec
@@ -28,8 +34,18 @@ from overfly.model.ports import Entry
 from overfly.model.timeouts import FROZEN_WALL_S, HUNG_WALL_S, SILENT_WALL_S
 from overfly.orders.webhook import Destinations, Webhook
 
-Post = Callable[[Webhook, str, bytes], Awaitable[str | None]]
+
+class Trouble(NamedTuple):
+    """Why a message has not been delivered, and what its receiver has asked for."""
+
+    reason: str
+    rest_wall_s: float = 0
+    is_gone: bool = False
+
+
+Post = Callable[[Webhook, str, bytes], Awaitable[Trouble | None]]
 """Sends a webhook the message with this id and body. It returns what went wrong, if anything did."""
+_LONGEST_REST_WALL_S = 86_400
 _MOST_RESTED_ROUNDS = round(HUNG_WALL_S / SILENT_WALL_S)
 _UNSAVED_CHANGES = 1000
 """How far a cursor may move past other owners' jobs before it is saved."""
@@ -51,7 +67,7 @@ def is_allowed(url: str, destinations: Destinations | None) -> bool:
     return destinations is not None and origin_of(url) in destinations.origins
 
 
-async def post(hook: Webhook, its_id: str, body: bytes) -> str | None:
+async def post(hook: Webhook, its_id: str, body: bytes) -> Trouble | None:
     """Send one message, signed as Standard Webhooks says. No redirect is followed, and no answer's body is read."""
     now = datetime.now(UTC).replace(microsecond=0)
     headers = {
@@ -66,9 +82,28 @@ async def post(hook: Webhook, its_id: str, body: bytes) -> str | None:
             httpx.AsyncClient(verify=_trust(), timeout=None, trust_env=False) as http,
             http.stream("POST", hook.url, content=body, headers=headers) as response,
         ):
-            return None if response.is_success else f"it answered {response.status_code}"
+            return None if response.is_success else _trouble_in(response)
     except (httpx.HTTPError, TimeoutError) as error:
-        return f"it did not answer ({type(error).__name__})"
+        return Trouble(f"it did not answer ({type(error).__name__})")
+
+
+def _trouble_in(response: httpx.Response) -> Trouble:
+    reason = f"it answered {response.status_code}"
+    if response.status_code == httpx.codes.GONE:
+        return Trouble(f"{reason}, so it is no longer called; put it again to resume", is_gone=True)
+    if (rest_wall_s := min(_wait_wall_s(response.headers.get("Retry-After", "")), _LONGEST_REST_WALL_S)) > 0:
+        return Trouble(f"{reason}, and asked for a rest of {math.ceil(rest_wall_s)} s", rest_wall_s)
+    return Trouble(reason)
+
+
+def _wait_wall_s(retry_after: str) -> float:
+    """Read a `Retry-After`, which has seconds or a date (RFC 9110, section 10.2.3). Any other text asks for nothing."""
+    if retry_after.isascii() and retry_after.isdigit():
+        return float(retry_after)
+    with suppress(ValueError, OverflowError):
+        date = parsedate_to_datetime(retry_after)
+        return (date.replace(tzinfo=date.tzinfo or UTC) - datetime.now(UTC)).total_seconds()
+    return 0
 
 
 def _comes_first(news: Entry, when: datetime, untold: Sequence[Change]) -> bool:
@@ -82,12 +117,15 @@ def _comes_first(news: Entry, when: datetime, untold: Sequence[Change]) -> bool:
 class Courier:
     def __init__(self, desk: Desk, hook: Webhook, send: Post) -> None:
         self._desk, self._books, self._hook, self._post = desk, desk.books, hook, send
-        self._cursor = self._rested_rounds = self._rounds_to_rest = 0
+        self._cursor = self._rested_rounds = self._rounds_to_rest = self._rounds_asked = 0
 
     async def round(self) -> None:
         """Deliver all that is due. After a failure, raise `Unavailable`, and rest for ever more rounds."""
         self._rested_rounds += 1
-        if self._rested_rounds < self._rounds_to_rest:
+        hook = self._latest()  # One that is put again has no trouble, and so no rest.
+        if hook.is_gone or (
+            hook.trouble and self._rested_rounds < max(self._rounds_to_rest, self._rounds_asked)
+        ):
             return
         # The orders' messages are read first, so that an order is told of after its jobs.
         entries = await awaited(self._books.records.changed(news_prefix(self._hook), 0))
@@ -139,18 +177,26 @@ class Courier:
         by = self._latest().by
         who = await self._desk.acting_for(self._hook.owner, by)
         await self._books.refresh()
-        trouble: str | None
-        if not is_allowed(self._latest().url, self._books.get(Destinations)):
-            trouble = "its destination is no longer allowed"
+        called = self._latest()
+        trouble: Trouble | None
+        if not is_allowed(called.url, self._books.get(Destinations)):
+            trouble = Trouble("its destination is no longer allowed")
         elif who is None and by not in (None, self._hook.owner):
-            trouble = f"{by} put it, and has no token in the team; put it again to take it over"
+            trouble = Trouble(f"{by} put it, and has no token in the team; put it again to take it over")
         elif who is None:
-            trouble = "its owner has no token"
+            trouble = Trouble("its owner has no token")
         else:
-            trouble = await self._post(self._latest(), its_id + self._hook.salt, body)
+            trouble = await self._post(called, its_id + self._hook.salt, body)
+        reason, rest_wall_s, is_gone = trouble or (None, 0, False)
         rounds = min(2 * self._rounds_to_rest + 1, _MOST_RESTED_ROUNDS) if trouble else 0
-        self._rested_rounds, self._rounds_to_rest = 0, rounds
-        if (hook := self._latest()).trouble != trouble:
-            await self._books.swap((hook, replace(hook, trouble=trouble)))
+        # The next round may begin at once, so it does not count as rest.
+        asked = math.ceil(rest_wall_s / SILENT_WALL_S) + 1 if rest_wall_s else 0
+        self._rested_rounds, self._rounds_to_rest, self._rounds_asked = 0, rounds, asked
+        # What one receiver has answered says nothing of another that has been put in its place meanwhile.
+        while (hook := self._latest()).url == called.url and (hook.trouble, hook.is_gone) != (
+            reason,
+            is_gone,
+        ):
+            await self._books.swap((hook, replace(hook, trouble=reason, is_gone=is_gone)))
         if trouble:
-            raise Unavailable(trouble)
+            raise Unavailable(reason)

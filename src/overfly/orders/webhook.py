@@ -27,6 +27,8 @@ class Webhook(Extensible, frozen=True):
     """The name on the token that put it last. It is called only while that name is its owner's, or in that team."""
     salt: str = ""
     """What sets the ids of its messages apart from those of any other webhook, as of another fleet."""
+    is_gone: bool = False
+    """Whether its receiver has answered 410. It is not called until it is put again."""
 
     @property
     def key(self) -> str:

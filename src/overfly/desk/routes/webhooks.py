@@ -45,7 +45,8 @@ def webhook_routes(desk: Desk) -> APIRouter:
     async def put(request: Request, name: str) -> Response:
         """Have a URL told of each of your jobs and orders that ends from now on. The answer has its `secret`.
 
-        A webhook that is put again keeps its secret, and the messages that it has not taken yet.
+        A webhook that is put again keeps its secret, and the messages that it has not taken yet. It is called at once,
+        also if its receiver had asked for a rest or answered 410.
         """
         asked, owner = (
             requests.read_as(WebhookRequest, await requests.fields_of(request)),
@@ -63,7 +64,7 @@ def webhook_routes(desk: Desk) -> APIRouter:
                     f"url: webhooks may not go there; ask an operator for `overfly webhook allow {origin}`"
                 )
             if old := books.get(Webhook, new.key):
-                new = replace(old, url=asked.url, about=asked.about, by=new.by)
+                new = replace(old, url=asked.url, about=asked.about, by=new.by, trouble=None, is_gone=False)
             elif sum(hook.owner == owner for hook in books.all(Webhook)) >= MAX_WEBHOOKS:
                 raise Refused(f"you may have {MAX_WEBHOOKS} webhooks; remove one")
             from_now = {cursor_key(new): codec.encode((await desk.ground.changes(None)).cursor)}

@@ -200,6 +200,43 @@ def test_a_search_and_an_order_go_on_beyond_days_without_an_opportunity(site: Si
     uvloop.run(scenario())
 
 
+def test_no_page_of_opportunities_is_empty_while_more_follow(
+    site: Site, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """STAPI's own client takes an empty page for the end."""
+    monkeypatch.setattr("overfly.api.stapi.opportunities._TRIES_PER_PAGE", 1)
+
+    async def scenario() -> None:
+        token = {}
+        while True:
+            page = (await site.post("opportunities", 24, 24 * 15, filter=STEEP, **token)).json()
+            if not (links := [link for link in page["links"] if link["rel"] == "next"]):
+                break
+            assert page["features"]
+            token = {"next": links[0]["body"]["next"]}
+        assert token
+
+    uvloop.run(scenario())
+
+
+def test_no_page_of_orders_is_empty_while_more_follow(site: Site) -> None:
+    async def scenario() -> None:
+        for key in ("first", "second"):
+            assert await site.order(key, 48, 72) == 201
+            for number in range(3):
+                assert site.submit(chain(f"{key}-{number}"), FIRST_OPERATOR).result().code == 201
+        pages, path = [], "orders?limit=1"
+        while path:
+            page = (await site.get(path)).json()
+            pages.append([order["id"] for order in page["features"]])
+            path = next(
+                (it["href"].partition("/stapi/")[2] for it in page["links"] if it["rel"] == "next"), ""
+            )
+        assert pages[:2] == [["second"], ["first"]] and not any(pages[2:])
+
+    uvloop.run(scenario())
+
+
 def test_finer_pixels_take_more_of_a_quota(site: Site) -> None:
     site.holder, usual_m = (
         Principal("ada", "analyst", Quota(capture_gb=4)),

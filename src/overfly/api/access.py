@@ -18,6 +18,7 @@ from overfly.api.fair_starts import FairStarts
 from overfly.api.preconditions import precondition_of, with_version
 from overfly.api.replies import as_http_errors, as_json, json_body
 from overfly.api.revocable import AnswerEnded, is_held, while_held
+from overfly.api.stapi import PREFIX as STAPI
 from overfly.api.waiting import HAS_LEFT, IS_WAITING, waiting_for
 from overfly.model.errors import Unavailable
 from overfly.model.fields import convert
@@ -42,6 +43,8 @@ def guard(app: ASGIApp, public: ASGIApp, tokens: Tokens, reject: Rejections) -> 
 
     async def guarded(scope: Scope, receive: Receive, send: Send) -> None:
         scope["path"], on_token = scope["raw_path"].decode("latin-1"), scope.pop(ON_TOKEN)
+        if scope["path"] == "/" and token_in(scope) and not _is_from_browser(scope):
+            scope["path"] = f"{STAPI}/"  # STAPI's own client asks for "/", whatever URL it is given.
         if not scope["path"].startswith(("/v1", "/metrics", CATALOGUE)):
             return await public({**scope, ON_TOKEN: on_token}, receive, send)
         if refusal := await _authenticate(scope, tokens, reject, FRESH_WALL_S):
@@ -66,10 +69,14 @@ def guard(app: ASGIApp, public: ASGIApp, tokens: Tokens, reject: Rejections) -> 
     return guarded
 
 
+def _is_from_browser(scope: Scope) -> bool:
+    return b"text/html" in dict(scope["headers"]).get(b"accept", b"")
+
+
 def _only_reads(scope: Scope) -> bool:
     """Return whether the request changes nothing. A dry run and a search are sent by POST."""
     path: str = scope["path"]
-    is_search = path.startswith("/v1/stapi/") and path.endswith("/opportunities")
+    is_search = path.startswith(f"{STAPI}/") and path.endswith("/opportunities")
     return scope["method"] == "GET" or (scope["method"] == "POST" and (path in _READS_BY_POST or is_search))
 
 

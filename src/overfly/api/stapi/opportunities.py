@@ -24,6 +24,7 @@ from overfly.api.stapi.requests import (
     check_dates,
     date_of,
     did_not_fit,
+    has_left,
     job_for,
     seconds_of,
     starts_s,
@@ -34,7 +35,7 @@ from overfly.model.job import Answer, Quote
 
 MAX_PER_PAGE = 10
 _TRIES_PER_PAGE = 2 * MAX_PER_PAGE
-"""The most dry runs for one page. A page may so have no opportunity, and still lead to a next."""
+"""The most dry runs for one page. An empty one takes more, since clients take it for the end."""
 _PAGE_BYTES = 32_000
 """The budget for geometry in one page of opportunities. Each one repeats the area, so a large area means fewer."""
 _OVERFLIGHT_S = 600
@@ -76,7 +77,8 @@ class Opportunities:
         for tries in count():
             if (start_s := next(starts, None)) is None:
                 break
-            if len(found) >= max(1, min(limit, room, MAX_PER_PAGE)) or tries >= _TRIES_PER_PAGE:
+            is_full = len(found) >= min(limit, room, MAX_PER_PAGE) or tries >= _TRIES_PER_PAGE
+            if (found and is_full) or has_left(request):
                 return Success((found, Some(str(math.ceil(start_s)))))
             raw = timed(job, self._service, start_s, until_s)
             quote = await awaited(self._service.quote(raw, holder_of(request), DATED_WALL_S))

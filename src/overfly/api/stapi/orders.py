@@ -28,6 +28,7 @@ from overfly.api.stapi.requests import (
     check_dates,
     date_of,
     did_not_fit,
+    has_left,
     job_for,
     seconds_of,
     starts_s,
@@ -130,18 +131,22 @@ class Orders:
     ) -> ResultE[tuple[list[Order[OrderStatus]], Maybe[str], Maybe[int]]]:
         if not re.match(PLACE_PATTERN, after or ""):
             raise HTTPException(422, "`next` must be as the page before gave it")
-        query = Query(after=after or "", limit=min(max(limit, 1), MAX_PER_PAGE))
-        page = await awaited(self._service.list_jobs(query, holder_of(request)))
-        if isinstance(page, Answer):
-            raise Failure(page)
-        orders, steps = [], 0
-        for job in page.jobs:
-            if history := await self._history(job.key, request):
-                orders.append(await self._order(history, request))
-                steps += len(history.job.steps)
-            if steps >= _PAGE_STEPS and job is not page.jobs[-1]:
-                return Success((orders, Some(place_of(job)), Nothing))
-        return Success((orders, Maybe.from_optional(page.next), Nothing))
+        limit = min(max(limit, 1), MAX_PER_PAGE)
+        query, orders, steps = Query(after=after or "", limit=limit), list[Order[OrderStatus]](), 0
+        while True:
+            page = await awaited(self._service.list_jobs(query, holder_of(request)))
+            if isinstance(page, Answer):
+                raise Failure(page)
+            for job in page.jobs:
+                if history := await self._history(job.key, request):
+                    orders.append(await self._order(history, request))
+                    steps += len(history.job.steps)
+                if (len(orders) == limit or steps >= _PAGE_STEPS) and job is not page.jobs[-1]:
+                    return Success((orders, Some(place_of(job)), Nothing))
+            # Clients take an empty page for the end, so this goes on past any number of jobs that are no orders.
+            if orders or page.next is None or has_left(request):
+                return Success((orders, Maybe.from_optional(page.next), Nothing))
+            query = Query(after=page.next, limit=MAX_PER_PAGE)
 
     async def find(self, order_id: str, request: Request) -> ResultE[Maybe[Order[OrderStatus]]]:
         history = await self._history(key_in(order_id), request)

@@ -14,6 +14,7 @@ from overfly.api.access import holder_of
 from overfly.api.replies import as_http_errors, retry_header
 from overfly.api.stapi.filters import limits_in
 from overfly.api.stapi.geometry import GeometryWorker
+from overfly.api.tries import LEFT
 from overfly.ground.service.jobs import JobService
 from overfly.model.fleet import Fleet
 from overfly.model.job import CAPTURE, Answer, IfCloudy, Job
@@ -96,6 +97,11 @@ def check_dates(service: JobService, from_s: float, until_s: float) -> None:
             f"`datetime` must take in some of the next {MAX_NOT_BEFORE_S // 86_400} days, "
             f"and by this fleet's clock it is {date_of(service, now_s).isoformat()}",
         )
+
+
+def has_left(request: Request) -> bool:
+    """Return whether the client has hung up, so that a long search may end."""
+    return bool((left := request.scope.get(LEFT)) and left.done)
 
 
 def starts_s(job: Job, service: JobService, from_s: float, until_s: float) -> Iterator[float]:

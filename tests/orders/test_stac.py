@@ -17,6 +17,7 @@ from overfly.imaging.product import HEAD_BYTES, describe
 from overfly.imaging.quicklook import quicklook
 from overfly.imaging.raster import Shot
 from overfly.model.fleet import Weather
+from overfly.model.history import PlacedStep
 from overfly.model.job import Delivery, JobRecord
 from overfly.orders.stac import EXTENSIONS, stac_item
 from tests.fleets import small
@@ -31,7 +32,34 @@ def item_of(*shots, weather=None, fleet=None):
     product = imager.compute("mosaic", tiles, 2700, product=True)
     delivery = Delivery("mosaic", {"cap0": 1, "mosaic": 2}, hashlib.sha256(product).hexdigest(), 2700)
     record = JobRecord("port", "delivered", "f", "routine", 0, 10800, 3000, ended_s=3010, delivery=delivery)
-    return json.loads(json.dumps(stac_item(small(), record, product, "port.tif", "port.png"))), product
+    steps = [
+        PlacedStep("cap", 1, "capture", it.satellite, it.time_s, it.time_s + 15, 3000, None) for it in shots
+    ]
+    return json.loads(json.dumps(stac_item(small(), record, product, "port.tif", "port.png", steps))), product
+
+
+@pytest.mark.parametrize("lon", [23.6, 179.9])
+def test_gdal_places_a_product_by_its_item_alone(tmp_path, lon):
+    east = (lon + 0.2 + 180) % 360 - 180
+    item, product = item_of(Shot("b-007", 38, east, 700, 41.5, -20), Shot("a-001", 38.1, lon, 60, 12, 80))
+    (path := tmp_path / "port.tif").write_bytes(product)
+    item["assets"]["product"]["href"] = str(path)
+    (tmp_path / "found.json").write_text(json.dumps({"type": "FeatureCollection", "features": [item]}))
+    with rasterio.open(path) as wanted, rasterio.open(f'STACIT:"{tmp_path}/found.json":asset=product') as got:
+        assert (got.shape, got.crs, got.bounds) == (wanted.shape, wanted.crs, pytest.approx(wanted.bounds))
+        assert (got.read() == wanted.read()).all()
+        assert rasterio.CRS.from_wkt(item["properties"]["proj:wkt2"]) == wanted.crs
+    bands = item["assets"]["product"]["eo:bands"]
+    assert [band["common_name"] for band in bands] == ["red", "green", "blue", "nir"]
+
+
+def test_a_capture_keeps_its_end_under_a_fleet_file_with_other_cameras():
+    product = Imager(old := small()).capture(Shot("b-007", 38, 23.6, 700, 41.5, -20), 3000, product=True)
+    delivery = Delivery("cap", {"cap": 1}, "0" * 64, 3000)
+    record = JobRecord("a", "delivered", "f", "routine", 0, 10800, 3000, ended_s=3010, delivery=delivery)
+    new = replace(old, satellite=replace(old.satellite, capture_s=old.satellite.capture_s + 45))
+    before, after = (stac_item(fleet, record, product, "", "") for fleet in (old, new))
+    assert after == before
 
 
 @pytest.mark.parametrize("lon", [23.6, 179.9])
@@ -71,7 +99,7 @@ def test_an_item_has_the_cloud_of_its_captures_unless_they_were_too_dark_to_tell
     )
     assert noon["properties"]["eo:cloud_cover"] == pytest.approx(50, abs=2)
     assert [round(c["cloud_cover"], -1) for c in noon["properties"]["overfly:captures"]] == [100, 0]
-    assert "eo:cloud_cover" not in night["properties"] and "/eo/" not in str(night["stac_extensions"])
+    assert "eo:cloud_cover" not in night["properties"]
 
 
 TRIANGLE = (((23.55, 37.92), (23.71, 37.92), (23.55, 38.08)),)

@@ -4,11 +4,12 @@ Detections are drawn in a worker process instead. That is Python's own work, so 
 """
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from functools import cache, partial
 from importlib import import_module
 from typing import TYPE_CHECKING, TypeVar
 
+import msgspec
 from fastapi import APIRouter, Request, Response
 from starlette.exceptions import HTTPException
 
@@ -16,12 +17,10 @@ from overfly.aio.bridge import awaited
 from overfly.api.access import holder_of
 from overfly.api.replies import as_json, key_in, respond
 from overfly.api.waiting import waiting_for
+from overfly.ground.products.descriptions import Description
 from overfly.ground.service.jobs import JobService
-from overfly.imaging.product import HEAD_BYTES, describe
-from overfly.imaging.raster import Shot
 from overfly.model.errors import InputError, Unavailable
-from overfly.model.fleet import Fleet
-from overfly.model.future import spawn
+from overfly.model.history import PlacedStep
 from overfly.model.job import Answer, JobRecord
 from overfly.model.job_format import GEOJSON, product_type
 
@@ -48,39 +47,16 @@ async def _made(make: Callable[[], _T]) -> _T:
 def product_routes(service: JobService) -> APIRouter:
     routes = APIRouter(prefix="/v1/jobs/{key}", tags=["jobs"])
 
-    async def head_of(request: Request, key: str) -> Answer:
-        """Fetch the first parts of the product of job `key`, until they have `HEAD_BYTES`."""
-        answer = await awaited(service.product(key_in(key), holder_of(request)))
-        record = answer.record
-        if answer.code != 200 or record is None or record.delivery is None:
-            return answer
-        head = b""
-        for index in range(record.delivery.part_count):
-            if (part := await awaited(spawn(service.part(record, index)))) is None:
-                return await awaited(spawn(service.why_no_product(record)))
-            head += part
-            if len(head) >= HEAD_BYTES:
-                break
-        return Answer(200, record, body=head)
-
-    async def old_titles(
-        request: Request, record: JobRecord, shots: Sequence[Shot]
-    ) -> dict[str, str] | Answer:
-        """Return the titles of a product's satellites that a later fleet file has left out. Its history has them."""
-        if not (gone := {shot.satellite for shot in shots} - service.fleet.index.keys()):
-            return {}
-        history = await awaited(service.history(record.key, holder_of(request)))
-        if isinstance(history, Answer):
-            return history if history.code == 503 else {}
-        return {task.node: task.title for task in history.tasks if task.node in gone and task.title}
-
     # GEOS and Pillow are imported late, because satellites are forked from the process that loads this module.
     def item_of(
-        fleet: Fleet, record: JobRecord, head: bytes, job_url: str, titles: dict[str, str]
+        record: JobRecord, described: bytes, job_url: str, steps: tuple[PlacedStep, ...]
     ) -> dict[str, object]:
         from overfly.orders.stac import stac_item
 
-        return stac_item(fleet, record, head, f"{job_url}/product", f"{job_url}/quicklook", titles)
+        description = msgspec.json.decode(described, type=Description)
+        return stac_item(
+            service.fleet, record, description, f"{job_url}/product", f"{job_url}/quicklook", steps
+        )
 
     def png_of(head: bytes) -> bytes:
         from overfly.imaging.quicklook import quicklook
@@ -116,21 +92,21 @@ def product_routes(service: JobService) -> APIRouter:
     @routes.get("/stac")
     async def stac(request: Request, key: str) -> Response:
         """Get the product's STAC item: satellites, capture times, view angles, checksum and accepted attempts."""
-        answer = await head_of(request, key)
+        answer = await awaited(service.describe(key_in(key), holder_of(request)))
         if answer.body is None or answer.record is None:
             return respond(answer)
-        shots = (await _made(partial(describe, answer.body))).shots
-        if isinstance(titles := await old_titles(request, answer.record, shots), Answer):
-            return respond(titles)
+        history = await awaited(service.history(answer.record.key, holder_of(request)))
+        if isinstance(history, Answer) and history.code == 503:
+            return respond(history)
+        steps = () if isinstance(history, Answer) else history.tasks
         job_url = f"{request.base_url}v1/jobs/{key}"
-        fleet, titles = service.fleet_at(max(shot.time_s for shot in shots)), titles | service.fleet.titles
-        item = await _made(partial(item_of, fleet, answer.record, answer.body, job_url, titles))
+        item = await _made(partial(item_of, answer.record, answer.body, job_url, steps))
         return as_json(200, item, {"Content-Type": "application/geo+json"})
 
     @routes.get("/quicklook")
     async def picture(request: Request, key: str) -> Response:
         """Get the product as a PNG with a legend. It is transparent where clouds were cut out."""
-        answer = await head_of(request, key)
+        answer = await awaited(service.head(key_in(key), holder_of(request)))
         if answer.body is None:
             return respond(answer)
         return Response(await drawn(answer.body, holder_of(request).name), media_type="image/png")

@@ -114,7 +114,7 @@ class ComputingStation(StationCore, Worker):
                         h for h in self.store.ending_with(message.job_id) if not h.piece.is_product
                     )
                     super().handle(message)
-            case msg.Fetch() if message.purpose != "count" and not self.calls.has_seen(message):
+            case msg.Fetch() if message.purpose in ("client", "copy") and not self.calls.has_seen(message):
                 self._sender.serve(message)
             case _:
                 super().handle(message)

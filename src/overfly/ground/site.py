@@ -66,7 +66,6 @@ class SiteCore(StationCore):
         self.service = JobService(
             host,
             fleet,
-            contacts,
             self.membership,
             self.calls,
             self.products,

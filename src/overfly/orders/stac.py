@@ -1,25 +1,27 @@
 """Builds the STAC item, the standard catalogue metadata, of a delivered product.
 
-The item depends only on the product and the job's record, so every control site returns the same one. STAC has fields
-for only one satellite and one viewing angle, but each tile of a product has its own. So the standard fields give the
-view furthest off nadir, and `overfly:captures` lists every tile's.
+The item depends only on the product and on what was stored at its delivery. So every control site returns the same one,
+whatever has become of the fleet's satellites since. STAC has fields for only one satellite and one viewing angle, but
+each tile of a product has its own. So the standard fields give the view furthest off nadir, and `overfly:captures`
+lists every tile's.
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Sequence
 from datetime import timedelta
 from statistics import fmean
 
 import numpy as np
 
+from overfly.ground.products.descriptions import Description
 from overfly.imaging.camera import rings_of, window_of
 from overfly.imaging.footprints import footprint
 from overfly.imaging.grid import lon_stretch
-from overfly.imaging.product import describe
 from overfly.imaging.provenance import Provenance
-from overfly.imaging.raster import Shot
+from overfly.imaging.raster import NEAR_INFRARED, Shot
 from overfly.model.fleet import Fleet
-from overfly.model.job import JobRecord
+from overfly.model.history import PlacedStep
+from overfly.model.job import CAPTURE, JobRecord
 from overfly.model.job_format import GEOJSON
 
 COG_TYPE = "image/tiff; application=geotiff; profile=cloud-optimized"
@@ -27,25 +29,32 @@ EXTENSIONS = {"eo": "1.1.0", "file": "2.1.0", "projection": "2.0.0", "raster": "
 
 _SHA256_MULTIHASH = "1220"
 _PARALLELS = 256
+_COMMON_NAMES = {"red": "red", "green": "green", "blue": "blue", NEAR_INFRARED: "nir"}
+_WGS_84 = (
+    'GEOGCRS["WGS 84",DATUM["World Geodetic System 1984",ELLIPSOID["WGS 84",6378137,298.257223563]],CS[ellipsoidal,2],'
+    'AXIS["latitude",north],AXIS["longitude",east],ANGLEUNIT["degree",0.0174532925199433],ID["EPSG",4326]]'
+)
+"""GDAL before 3.10 does not read `proj:code`."""
 
 
 def stac_item(
     fleet: Fleet,
     record: JobRecord,
-    head: bytes,
+    product: Description | bytes,
     product_href: str,
     quicklook_href: str,
-    old_titles: Mapping[str, str] = {},
+    steps: Sequence[PlacedStep] = (),
 ) -> dict[str, object]:
-    """Return the STAC item of a delivered job. `head` is the product, or the first parts of a large one.
+    """Return the STAC item of a delivered job, from its product or the description of that.
 
-    `old_titles` are those of satellites that the fleet no longer lists.
+    `steps` are from the job's history, and say what each satellite was called and how long its capture took.
     """
     assert record.delivery is not None and record.ended_s is not None, "only for a delivered job"
 
-    shown = describe(head)
+    description = Description.of(product, record.delivery) if isinstance(product, bytes) else product
+    shown, captures = description.shown, [step for step in steps if step.op == CAPTURE]
     unused = {"projection", "raster"} if shown.is_detections else set()
-    unused |= set() if _cloud_cover(shown) else {"eo"}
+    unused |= {"eo"} if shown.is_detections and not _cloud_cover(shown) else set()
     return {
         "type": "Feature",
         "stac_version": "1.1.0",
@@ -57,7 +66,7 @@ def stac_item(
         "id": record.key,
         "bbox": [round(edge, 5) for edge in shown.bounds.bbox],
         "geometry": footprint(shown.shots),
-        "properties": _properties(fleet, shown, record.ended_s, {**old_titles, **fleet.titles})
+        "properties": _properties(fleet, shown, record.ended_s, captures)
         | {"overfly:attempts": record.delivery.attempts},
         "links": [],
         "assets": {
@@ -65,7 +74,7 @@ def stac_item(
                 "href": product_href,
                 "roles": ["data"],
                 **({"type": GEOJSON} if shown.is_detections else _image_asset(shown)),
-                "file:size": record.delivery.parts.size_bytes if record.delivery.parts else len(head),
+                "file:size": description.size_bytes,
                 "file:checksum": _SHA256_MULTIHASH + record.delivery.sha256,
             },
             "quicklook": {"href": quicklook_href, "type": "image/png", "roles": ["thumbnail", "overview"]},
@@ -78,6 +87,10 @@ def _image_asset(shown: Provenance) -> dict[str, object]:
     return stored | {
         "type": COG_TYPE,
         "bands": [{"name": name} for name in shown.bands],
+        "eo:bands": [
+            {"name": name} | ({"common_name": _COMMON_NAMES[name]} if name in _COMMON_NAMES else {})
+            for name in shown.bands
+        ],
         "raster:bands": [
             stored | {"scale": scale, "offset": offset}
             for scale, offset in zip(shown.scales, shown.offsets, strict=True)
@@ -86,10 +99,14 @@ def _image_asset(shown: Provenance) -> dict[str, object]:
 
 
 def _grid_properties(shown: Provenance) -> dict[str, object]:
+    area = shown.bounds
+    per_column, per_row = (area.east - area.west) / shown.width, (area.south - area.north) / shown.height
     return {
         "gsd": round(shown.pixel_m, 3),
         "proj:code": "EPSG:4326",
+        "proj:wkt2": _WGS_84,
         "proj:shape": [shown.height, shown.width],
+        "proj:transform": [per_column, 0, area.west, 0, per_row, area.north],
     }
 
 
@@ -127,19 +144,22 @@ def _ground(shot: Shot) -> float:
 
 
 def _properties(
-    fleet: Fleet, shown: Provenance, created_s: float, titles: Mapping[str, str]
+    fleet: Fleet, shown: Provenance, created_s: float, captures: Sequence[PlacedStep]
 ) -> dict[str, object]:
     def when(time_s: float) -> str:
         return f"{(fleet.epoch + timedelta(seconds=time_s)).replace(tzinfo=None).isoformat('T', 'seconds')}Z"
 
     shots = sorted(shown.shots, key=lambda shot: shot.time_s)
     satellites = sorted({shot.satellite for shot in shots})
-    camera = fleet.capabilities[shots[-1].satellite].camera if shots[-1].satellite in fleet.index else None
+    titles = fleet.titles | {step.node: step.title for step in captures if step.title}
+    took_s = {
+        step.node: step.end_s - step.start_s for step in sorted(captures, key=lambda step: step.start_s)
+    }
     steepest = max(shots, key=lambda shot: shot.off_nadir_deg)
     return {
         "datetime": when(shots[0].time_s),
         "start_datetime": when(shots[0].time_s),
-        "end_datetime": when(shots[-1].time_s + (camera or fleet.satellite).capture_s),
+        "end_datetime": when(max(shot.time_s + took_s.get(shot.satellite, 0) for shot in shots)),
         "created": when(created_s),
         "constellation": fleet.name.lower(),
         **({"platform": titles.get(satellites[0], satellites[0])} if len(satellites) == 1 else {}),

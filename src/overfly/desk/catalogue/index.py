@@ -45,8 +45,8 @@ _PASSING = tuple(f"SQLITE_{name}" for name in ("FULL", "IOERR", "CANTOPEN", "BUS
 _GRID = 64
 _CACHED_ROWS = 4096
 """So many products are compared with a grid at a time, so that the work stays in the processor's cache."""
-_LAYOUT = 2
-"""It is raised when the tables change. An index with another layout is built again."""
+_LAYOUT = 3
+"""It is raised when the tables or the fields of items change. An index with another layout is built again."""
 _SCHEMA = f"""
 pragma auto_vacuum = full;
 pragma user_version = {_LAYOUT};

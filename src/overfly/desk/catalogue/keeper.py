@@ -1,8 +1,8 @@
 """Keeps a site's index of products up to date with the stream of changes.
 
 - A search waits until the index has every change from before it began, so it misses no product.
-- A product's item comes from its first bytes, which one desk reads for all (`sharing.py`). If no site can send those
-  just now, it is listed as a *sketch*, with the place and time that its job's history gives, and is completed later.
+- A product's item comes from a site that holds it. If none can read it just now, it is listed as a *sketch*, with the
+  place and time that its job's history gives, and is completed later.
 - So is a product whose item has an error. No product keeps another out of the index.
 """
 
@@ -18,7 +18,6 @@ import msgspec
 
 from overfly.aio.waiting import in_time
 from overfly.desk.catalogue.index import INDEX_ERRORS, Index, Item, Listing, Search, facts_of, is_damage
-from overfly.desk.catalogue.sharing import shared_item
 from overfly.desk.desk import Desk
 from overfly.desk.failures import OnBug, contained
 from overfly.imaging.footprints import footprint
@@ -87,9 +86,7 @@ class CatalogueKeeper:
                 continue
             ended = {change.job.key: change.job for change in batch.changes if change.job.ended}
             delivered = [key for key, job in ended.items() if job.delivery and not job.removed]
-            listings = await asyncio.gather(
-                *(self._listing(ended[key], CALL_WALL_S, is_new=not batch.more) for key in delivered)
-            )
+            listings = await asyncio.gather(*(self._listing(ended[key], CALL_WALL_S) for key in delivered))
             news = dict.fromkeys(ended) | dict(zip(delivered, listings, strict=True))
             await self._in_thread(partial(index.update, news, batch.cursor))
             await self._in_thread(partial(index.expire, batch.expired_before_s))
@@ -110,9 +107,7 @@ class CatalogueKeeper:
 
         return await asyncio.get_running_loop().run_in_executor(self._thread, guarded)
 
-    async def _listing(
-        self, record: JobRecord, patience_wall_s: float, *, is_new: bool = False
-    ) -> Listing | None:
+    async def _listing(self, record: JobRecord, patience_wall_s: float) -> Listing | None:
         """Return what the index is to have of a delivered job. One that outlasted a loss has no history."""
         key = record.key
         async with self._reading:
@@ -120,16 +115,12 @@ class CatalogueKeeper:
                 history = await self._ground.history(key)
                 if record.removed or (history and (history.record.removed or history.is_thinned)):
                     return None
-
-                async def read() -> Item | None:
-                    try:
-                        return await in_time(self._ground.item(key), patience_wall_s)
-                    except TimeoutError:
-                        raise Unavailable from None
-
-                with suppress(Unavailable), contained(self._on_bug, f"the product of {key!r}"):
-                    records, job = self._desk.books.records, record.job_id
-                    item = await (shared_item(records, job, read) if is_new else read())
+                with (
+                    suppress(Unavailable),
+                    contained(self._on_bug, f"the product of {key!r}"),
+                    suppress(TimeoutError),
+                ):
+                    item = await in_time(self._ground.item(key), patience_wall_s)
                     return self._checked(
                         record, history, item or self._sketch(record, history), is_sketch=False
                     )

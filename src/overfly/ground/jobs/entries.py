@@ -15,8 +15,8 @@ from overfly.ground.jobs.attempts import Attempts
 from overfly.ground.jobs.retakes import Retakes
 from overfly.ground.jobs.setbacks import Setbacks
 from overfly.ground.records.schema import LiveJob
-from overfly.model.history import Cause, JobHistory, Revision
-from overfly.model.job import UNDER_WAY, JobRecord, Status
+from overfly.model.history import Cause, JobHistory, PlacedStep, Revision
+from overfly.model.job import CAPTURE, UNDER_WAY, JobRecord, Status
 from overfly.model.plan import Plan
 from overfly.model.time_spent import time_spent_s
 
@@ -96,6 +96,7 @@ class Entries:
         record = replace(record, ended_s=ended_s, setback=self._setbacks.latest)
         if has_details:
             history = live.history(record, self._telemetry.runs(), self._state.fleet)
+            history = replace(history, tasks=tuple(map(self._as_flown, history.tasks)))
             if record.delivery:
                 reports = self._telemetry.holders.stations.values()
                 history = replace(history, captures=captures_of(record.delivery, reports))
@@ -104,6 +105,17 @@ class Entries:
         else:
             history = JobHistory(record, live.job, live.revisions, (), ())
         return act.SaveEnd(history, earliest_due_s=record.due_s - live.unseen_s)
+
+    def _as_flown(self, step: PlacedStep) -> PlacedStep:
+        """Give a capture the length that it had with the camera of its time. Around a refit, its slot is longer."""
+        if step.op != CAPTURE:
+            return step
+        camera = (
+            self._state.contacts.almanac.roster(self._state.fleet, step.start_s)
+            .capabilities[step.node]
+            .camera
+        )
+        return replace(step, end_s=step.start_s + camera.capture_s) if camera else step
 
     def _with_verdicts(self, live: LiveJob) -> LiveJob:
         """Return the job's entry with the cloudy looks and failed tries that are known by now. It must be saved."""

@@ -402,12 +402,13 @@ class Cancel(Request, frozen=True):
     """When the try is over. It is not carried out after that."""
 
 
-Purpose = Literal["client", "copy", "count"]
-"""Why a site asks for a product: to pass it on to a client, to keep it, or only to learn which parts are there."""
+Purpose = Literal["client", "copy", "count", "description"]
+"""Why a site asks for a product: to pass it on to a client, to keep it, to learn which parts are there, or to learn
+what it shows. Only the first two move job data."""
 
 
 class Fetch(Request, frozen=True):
-    """Asks for a product, which comes in the reply's `body`. So does a count."""
+    """Asks for a product, which comes in the reply's `body`. So does a count, or a description."""
 
     key: str
     delivery: Delivery

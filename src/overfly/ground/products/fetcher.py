@@ -8,17 +8,19 @@ may book only the rest of the lines' time until it has caught up.
 """
 
 import math
+import zlib
 from collections import deque
 from typing import NamedTuple
 
 from overfly.ground.network.calls import UNSURE, Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import TURN_S, Fetch, Purpose
+from overfly.ground.products.descriptions import UNREADABLE
 from overfly.ground.products.parts import may_be_part
 from overfly.ground.products.stalls import Stalls
 from overfly.model.fleet import LARGE_REAL_MB, Fleet
 from overfly.model.future import Future, spawn
-from overfly.model.job import Delivery
+from overfly.model.job import Answer, Delivery
 from overfly.model.ports import Host, call_next_turn, sleep
 from overfly.model.timeouts import CALL_WALL_S, PATIENCE_WALL_S
 
@@ -67,6 +69,16 @@ class Fetcher:
             await sleep(self._host, early_s)
         return fetched
 
+    async def description(self, key: str, delivery: Delivery) -> Answer | None:
+        """Return the answer of the first other site that can read the product: see `descriptions.py`."""
+        for site in self._other_sites(key, delivery):
+            answer = await self._calls.ask_for_data(
+                site, self._still_wall_s(delivery), math.inf, Fetch, key, delivery, 0, "description"
+            )
+            if answer.body is not None or answer.code == UNREADABLE:
+                return answer
+        return None
+
     async def to_keep(self, key: str, delivery: Delivery, part: int, first: str = "") -> Fetched | None:
         """Fetch a part for this site's own copy. The site `first` is asked before the others."""
         self._waiting.append((delivery.part_mb, turn := Future[None]()))
@@ -107,7 +119,9 @@ class Fetcher:
         """Answer all who wait for a part, also if the first of them has gone, or the fetch raises."""
         name = key, delivery.sha256, part
         try:
-            fetched = await self._ask_sites(key, delivery, part, "client", [])
+            fetched = await self._ask_sites(
+                key, delivery, part, "client", [], self._sender(key, delivery, part)
+            )
         except (
             Exception
         ):  # With `finally`, the garbage collector could wake the callers at a node that has stopped.
@@ -115,20 +129,32 @@ class Fetcher:
             raise
         self._for_clients.pop(name).resolve(fetched)
 
-    async def _ask_sites(
-        self, key: str, delivery: Delivery, part: int, purpose: Purpose, stalled: list[str], first: str = ""
-    ) -> Fetched | None:
-        """Ask one site after the other, and add to `stalled` those that are heard and send nothing.
+    def _sender(self, key: str, delivery: Delivery, part: int) -> str:
+        """Return which holder is asked first for a client's part. Where lines are limited, all of them take a share."""
+        if not self._fleet.line_s(delivery.part_mb) or not (
+            holders := self._membership.keepers(key, delivery.sites)
+        ):
+            return ""
+        return holders[(zlib.crc32(f"{self._host.name} {key}".encode()) + part) % len(holders)]
 
-        The larger the product, the longer may its fetch stand still.
-        """
-        host, fleet = self._host, self._fleet
-        real_mb = delivery.size_mb / fleet.settings.byte_scale
-        still_wall_s = min(CALL_WALL_S * (1 + real_mb / LARGE_REAL_MB), PATIENCE_WALL_S)
+    def _other_sites(self, key: str, delivery: Delivery) -> list[str]:
+        return [
+            site for site in self._membership.product_sites(key, delivery.sites) if site != self._host.name
+        ]
+
+    def _still_wall_s(self, delivery: Delivery) -> float:
+        """Return for how long a fetch may stand still. That grows with the product's size."""
+        real_mb = delivery.size_mb / self._fleet.settings.byte_scale
+        return min(CALL_WALL_S * (1 + real_mb / LARGE_REAL_MB), PATIENCE_WALL_S)
+
+    async def _ask_sites(
+        self, key: str, delivery: Delivery, part: int, purpose: Purpose, stalled: list[str], first: str
+    ) -> Fetched | None:
+        """Ask one site after the other, and add to `stalled` those that are heard and send nothing."""
+        host, fleet, still_wall_s = self._host, self._fleet, self._still_wall_s(delivery)
         wait_s = fleet.policy.stations.download_wait_s if purpose == "client" else math.inf
         by_s = host.now() + wait_s + fleet.line_s(delivery.part_mb) + still_wall_s * host.speed
-        sites = self._membership.product_sites(key, delivery.sites)
-        for site in sorted((site for site in sites if site != host.name), key=lambda site: site != first):
+        for site in sorted(self._other_sites(key, delivery), key=lambda site: site != first):
             asked_s = host.now()
             answer = await self._calls.ask_for_data(
                 site, still_wall_s, by_s, Fetch, key, delivery, part, purpose

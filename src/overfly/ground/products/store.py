@@ -7,7 +7,7 @@ checksum.
 
 import hashlib
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from itertools import islice
 from typing import Literal, NamedTuple
@@ -17,11 +17,13 @@ from overfly.ground.network.calls import UNSURE, Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Fetch, ReplicateProduct
 from overfly.ground.products.census import Absence, Census
+from overfly.ground.products.descriptions import UNREADABLE, Descriptions
 from overfly.ground.products.fetcher import Fetcher
 from overfly.ground.products.loose import LoosePieces
 from overfly.ground.products.parts import Fault, parts_of
 from overfly.ground.products.shelf import Shelf
 from overfly.ground.products.uploads import Uploads
+from overfly.imaging.product import HEAD_BYTES
 from overfly.model.errors import Unavailable
 from overfly.model.fleet import Fleet
 from overfly.model.future import Future, spawn
@@ -58,6 +60,7 @@ class ProductStore:
         self.loose = LoosePieces(host, fleet.settings, store, on_summed)
         self.shelf = Shelf(host, store, self.loose, self._doubted)
         self.fetcher = Fetcher(host, fleet, membership, calls)
+        self._descriptions = Descriptions(self.read)
         self.census = Census(host.name, fleet.sites, membership, calls)
         self.is_removed: Callable[[str, Delivery], bool] = lambda _key, _delivery: False
         """A control site tells through this whether it knows a product to be removed. It then takes no copy of it."""
@@ -103,6 +106,22 @@ class ProductStore:
             return data
         if fetched := await self.fetcher.for_client(key, delivery, part):
             return fetched.data
+        return await self._read_upload(key, delivery, part)
+
+    async def head(self, key: str, delivery: Delivery) -> bytes | None:
+        """Return the first parts of a product for a client, until they have `HEAD_BYTES`."""
+        return await _head_from(self.read_anywhere, key, delivery)
+
+    async def describe(self, key: str, delivery: Delivery) -> Answer | None:
+        """Have a product described where it lies, or return None if nothing that holds it can be read just now."""
+        if (here := self._descriptions.answer(key, delivery)).code in (200, UNREADABLE):
+            return here
+        if elsewhere := await self.fetcher.description(key, delivery):
+            return elsewhere
+        head = await _head_from(self._read_upload, key, delivery)
+        return None if head is None else self._descriptions.answer_from(head, delivery)
+
+    async def _read_upload(self, key: str, delivery: Delivery, part: int) -> bytes | None:
         with suppress(Unavailable):
             return await self.uploads.read(key, delivery, part) if self.uploads else None
         return None
@@ -147,6 +166,8 @@ class ProductStore:
     def answer(self, request: Fetch) -> Answer:
         """Answer another site. A count includes the parts that merely cannot be read just now."""
         key, delivery = request.key, request.delivery
+        if request.purpose == "description":
+            return self._descriptions.answer(key, delivery)
         if request.purpose == "count":
             if self.uploads and self.uploads.has_receipt(key, delivery):
                 spawn(self._is_uploaded(key, delivery))  # The caller has not found it there.
@@ -343,3 +364,15 @@ class ProductStore:
         self.bad_reads += 1
         self.note_loss()
         self._on_damage(reason)
+
+
+async def _head_from(
+    read: Callable[[str, Delivery, int], Awaitable[bytes | None]], key: str, delivery: Delivery
+) -> bytes | None:
+    head = b""
+    for index in parts_of(delivery):
+        if (part := await read(key, delivery, index)) is None:
+            return None
+        if len(head := head + part) >= HEAD_BYTES:
+            break
+    return head

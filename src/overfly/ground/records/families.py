@@ -64,7 +64,6 @@ _UPKEEP = (
     schema.SEATS,
     schema.BATCH,
     schema.TAKEN_IN,
-    "item/",
     "cut/",
     "version/",
 )

@@ -13,7 +13,6 @@ from dataclasses import dataclass
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from overfly.contacts.plan import ContactPlan
 from overfly.ground.network.calls import BUSY, UNSURE, Calls
 from overfly.ground.network.first_try import ThisTry
 from overfly.ground.network.membership import Membership
@@ -52,7 +51,6 @@ class JobService:
 
     _host: SiteHost
     fleet: Fleet
-    _contacts: ContactPlan
     _membership: Membership
     _calls: Calls
     _products: ProductStore
@@ -65,10 +63,6 @@ class JobService:
 
     def now(self) -> float:
         return self._host.now()
-
-    def fleet_at(self, time_s: float) -> Fleet:
-        """Return the fleet with the hardware that it had at a time."""
-        return self._contacts.almanac.roster(self.fleet, time_s)
 
     @answered
     async def submit(
@@ -147,6 +141,30 @@ class JobService:
         if record.delivery is None:
             return Answer(409, record, f"there is no product: the job is {record.status}")
         return _gone(record) if record.removed else status
+
+    @answered
+    async def head(self, key: str, who: Principal) -> Answer:
+        """As `product`, with the product's first parts as the body."""
+        if (
+            (answer := await self.product(key, who)).code != 200
+            or not answer.record
+            or not answer.record.delivery
+        ):
+            return answer
+        head = await self._products.head(key, answer.record.delivery)
+        return await self.why_no_product(answer.record) if head is None else replace(answer, body=head)
+
+    @answered
+    async def describe(self, key: str, who: Principal) -> Answer:
+        """As `product`, with the product's `Description` as the body."""
+        if (
+            (answer := await self.product(key, who)).code != 200
+            or not answer.record
+            or not answer.record.delivery
+        ):
+            return answer
+        found = await self._products.describe(key, answer.record.delivery)
+        return replace(found, record=answer.record) if found else await self.why_no_product(answer.record)
 
     @answered
     async def delete_product(

@@ -6,11 +6,8 @@
 
 **Cause.** The item took the camera that the satellite has now.
 
-**Fix.** It takes the fleet as it was at the last capture.
+**Fix.** It takes the capture's length from the job's history, which is stored at delivery: see [items and other programs](../items-and-other-programs.md).
 
-**Tests.** `test_a_capture_keeps_its_end_once_the_cameras_have_been_refitted`.
+**Tests.** `test_a_capture_keeps_its_end_whatever_becomes_of_the_cameras`.
 
 **Cost.** None.
-
-**What remains.** A stop or a restore on a fleet file with another `capture_s` still moves the end, since the earlier file is then no version of the fleet.
-The product would have to state it, which changes every checksum. See `tests/known_issues/test_old_items.py`.

@@ -34,7 +34,7 @@ _WGS_84 = (
     'GEOGCRS["WGS 84",DATUM["World Geodetic System 1984",ELLIPSOID["WGS 84",6378137,298.257223563]],CS[ellipsoidal,2],'
     'AXIS["latitude",north],AXIS["longitude",east],ANGLEUNIT["degree",0.0174532925199433],ID["EPSG",4326]]'
 )
-"""GDAL before 3.10 does not read `proj:code`."""
+"""GDAL 3.8 and 3.9 read this, and not `proj:code`."""
 
 
 def stac_item(

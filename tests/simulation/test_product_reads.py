@@ -8,6 +8,7 @@ import msgspec
 from overfly.ground.products.descriptions import Description
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_archive import at_desk
+from tests.simulation.test_object_store import staged, until_moved
 
 
 def delivered(folder: Path, *keys: str) -> Stage:
@@ -34,6 +35,21 @@ def test_a_product_that_cannot_be_read_says_so_at_every_site(tmp_path: Path) -> 
     with patch("overfly.ground.products.descriptions.describe", side_effect=RecursionError):
         assert {at_desk(stage, site, "describe", "a").code for site in stage.world.fleet.sites} == {409}
     stage.keeps_every_promise()
+
+
+def test_a_product_that_has_just_moved_to_the_object_store_is_listed_without_a_read_there(
+    tmp_path: Path,
+) -> None:
+    until_moved(stage := staged(tmp_path))
+    with patch("overfly.ground.products.uploads.Uploads.read", side_effect=AssertionError):
+        assert {at_desk(stage, site, "describe", "a").code for site in stage.world.fleet.sites} == {200}
+
+
+def test_a_product_that_only_the_object_store_has_is_described_from_there(tmp_path: Path) -> None:
+    with patch("overfly.ground.products.descriptions._KEPT", 0):
+        product = until_moved(stage := staged(tmp_path))
+        found = at_desk(stage, stage.leader(), "describe", "a")
+    assert msgspec.json.decode(found.body, type=Description) == Description.of(product, found.record.delivery)
 
 
 def test_both_holders_send_their_share_of_the_downloads(tmp_path: Path) -> None:

@@ -152,6 +152,8 @@ class ProductStore:
 
     def leave_to_store(self, key: str, delivery: Delivery) -> None:
         """Release this site's copy of a product that the object store has."""
+        if self.shelf.has(key, delivery):
+            self._descriptions.answer(key, delivery)  # It is kept, or every catalogue would read the store.
         self._host.log("uploaded", job=key, sha256=delivery.sha256)
         self.shelf.discard(key, delivery)
 

@@ -10,7 +10,9 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.contacts.notices import COMMITTED, RESTORED, Notice, NoticeFile
-from overfly.ground.records.schema import LIVE
+from overfly.ground.fleet.file_record import LastFile
+from overfly.ground.records.schema import LAST_FILE, LIVE
+from overfly.model import codec
 from overfly.model.almanac import Almanac, FleetVersion
 from overfly.model.errors import InputError
 from overfly.model.fleet_file import load_fleet
@@ -117,6 +119,30 @@ def test_a_copy_of_the_first_file_retires_no_node_unasked(tmp_path: Path) -> Non
     assert change_at_next_start(edited(tmp_path, *FASTER, first), data, ["b"]).leaving == ("b",)
     assert change_at_next_start(file := edited(tmp_path, *FASTER, second), data).leaving == ()
     assert "b" in start(file, data).layout.ports
+
+
+def test_a_node_that_joins_after_the_command_is_not_retired_by_it(tmp_path: Path) -> None:
+    data = stopped(tmp_path, first := write_fleet(tmp_path / "a.toml", "a", None))
+    change_at_next_start(file := edited(tmp_path, *FASTER, first), data)
+    fleet, nodes = (
+        load_fleet(first),
+        RosterChange.listing(load_fleet(write_fleet(tmp_path / "b.toml", "ab", None))),
+    )
+    joining = Almanac().next_version(fleet, FleetVersion.of(0, 0, 0, (), nodes=nodes), 0)
+    NoticeFile(data / "disks/contacts" / COMMITTED, fleet).write(Notice.of(fleet, (0, 0), [joining]))
+    with pytest.raises(InputError, match="leaves out b, which joined"):
+        start(file, data)
+    change_at_next_start(file, data, ["b"])
+    start(file, data)
+
+
+def test_a_file_brings_back_no_node_that_retired_under_an_earlier_one(tmp_path: Path) -> None:
+    data = stopped(tmp_path, write_fleet(tmp_path / "first.toml", "a", None))
+    write_first_copy(
+        data / "disks/nodes/oregon" / RECORDS_FOLDER, {LAST_FILE: codec.encode(LastFile(None, ("b",)))}
+    )
+    with pytest.raises(InputError, match="b has been retired"):
+        change_at_next_start(write_fleet(tmp_path / "new.toml", "ab", None), data)
 
 
 def test_other_nodes_keep_the_orbits_and_get_no_used_number(tmp_path: Path) -> None:

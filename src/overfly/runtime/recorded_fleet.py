@@ -12,7 +12,7 @@ from overfly.runtime.migrations.records import read_copies
 
 
 def newest_records(sites: Iterable[Path]) -> dict[str, bytes]:
-    """Return the newest copy of the records in the folders of some sites that are not running."""
+    """Return the newest copy of the records in the folders of some sites. It may lag behind any that run."""
     copies = [(position, snapshot) for site in sites for position, snapshot, _ in read_copies(site)]
     return {one.key: one.value for one in max(copies, key=itemgetter(0))[1].entries} if copies else {}
 

@@ -120,9 +120,9 @@ def up(
         # This file is rewritten constantly, so a kill often leaves it different from its spare. That needs no alarm.
         mend_from_spare(data / _RESUME)
         world = describe_world(fleet)
-        state, stated_s = _earlier_state(data, world), next_start.stated_s(data, world)
+        state, stated = _earlier_state(data, world), next_start.stated_for(data, world)
         numbering = next_start.admit(_earlier(data, state), fleet, world, fleet_path) if state else None
-        file = describe_file(fleet, world, (stated_s or state.stated_s) if state else 0)
+        file = describe_file(fleet, world, (stated or state).stated_s if state else 0)
         if is_in_place:
             write_durably(data / _USERS_FLEET, b"")
         (data / ENDPOINTS).unlink(missing_ok=True)
@@ -156,7 +156,7 @@ def up(
             if numbering:
                 note_numbering(data, numbering)
             _save_state(data, deployment, file, state)
-        if stated_s:
+        if stated:
             (data / next_start.NEXT_START).unlink()
         note_joined(data, fleet, ())
         take_over(data, deployment, fleet.names)

@@ -306,7 +306,7 @@ class ComputingStation(StationCore, Worker):
     def _has_just_crossed(self, came: msg.LinePiece) -> bool:
         """A repeated message has had no time on the line, and might bring back a piece that has been released."""
         is_repeat = self.calls.is_repeat(came.station, f"piece {came.sequence} at {came.sent_s}")
-        return not (is_repeat or self.has_kept_waiting(came.sent_s))
+        return not (is_repeat or self.freshness.has_kept_waiting(came.sent_s))
 
     def _take(self, peer: str, bundle: DataBundle) -> None:
         """Store a piece that has come over the line, unless it is here already."""

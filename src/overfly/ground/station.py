@@ -1,9 +1,9 @@
 """A ground station's logic: it relays control bundles, points for booked passes, and holds what is downlinked."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from functools import partial
-from itertools import compress, groupby
+from itertools import groupby
 
 from msgspec.structs import replace
 
@@ -18,6 +18,7 @@ from overfly.ground.network.membership import Membership, Places
 from overfly.ground.network.outbox import Outbox
 from overfly.ground.network.repeat_clock import ToldClocks
 from overfly.ground.network.stations import sites_for_pieces
+from overfly.ground.products.intake import Freshness, PieceIntake
 from overfly.ground.products.lone import LoneKeeper
 from overfly.ground.products.parts import output_of
 from overfly.ground.products.store import ProductStore
@@ -31,12 +32,10 @@ from overfly.model.future import spawn
 from overfly.model.job import Answer, Delivery
 from overfly.model.messages import Holding, MissedContact, Unbacked
 from overfly.model.plan import Output
-from overfly.model.ports import StationHost, call_next_turn
+from overfly.model.ports import StationHost
 from overfly.model.timeouts import (
     BEAT_WALL_S,
     CALL_WALL_S,
-    POLL_WALL_S,
-    ROUND_WALL_S,
     SAMPLE_WALL_S,
     SILENT_WALL_S,
 )
@@ -48,16 +47,6 @@ SPARES_REPEAT_S = 240
 """A report of nothing but spares is repeated no sooner than this. After a mass failure most jobs have some."""
 FORWARD_AGAIN_S = 1800
 """Any message may be lost, so a station offers all that it holds again this often."""
-FRESH_S = 5.0
-"""A piece that was sent no longer ago than this can still be durable in time, wherever it has waited."""
-
-
-def _by_source(forwards: Iterable[msg.Forward]) -> list[list[msg.Forward]]:
-    """Group pieces by their sender and their output."""
-    runs: dict[tuple[str, Output], list[msg.Forward]] = {}
-    for forward in forwards:
-        runs.setdefault((forward.station, forward.piece.output), []).append(forward)
-    return list(runs.values())
 
 
 class StationCore(Agent):
@@ -80,9 +69,9 @@ class StationCore(Agent):
             self._take_fetched,
             self.read,
         )
+        self.freshness = Freshness(host)
+        self._intake = PieceIntake(host, self.store, self._transfer, self.freshness, self._piece_stored)
         self._lone = LoneKeeper(host, fleet, self.store, self.membership, self.tell)
-        self._unwritten: list[msg.Forward] = []
-        """The pieces that have come unasked in this turn of the loop."""
         self._passes = StationPasses(host, contacts, self.links)
         self._for_leader = Outbox(host, lambda leader, encoded: host.tell(leader, encoded))
         self._is_asking_for_budgets = False
@@ -91,10 +80,6 @@ class StationCore(Agent):
         self._clocks = ToldClocks()
         self._places: tuple[Places, frozenset[str]] | None = None
         self._forwarded_s = host.now()
-        self._frozen_s, self._thawed_s = host.frozen_s, -math.inf
-        self._ticked_s, self._lagged_s = host.now(), -math.inf
-        self._slowed_s = -math.inf
-        """When a timer was last late at all."""
         self._first_sent_s: dict[str, float] = {}
         """When each site sent the first heartbeat that came while this station's clock read `_heard_at_s`."""
         self._heard_at_s = -math.inf
@@ -162,7 +147,7 @@ class StationCore(Agent):
     def handle(self, message: msg.Message) -> None:
         match message:
             case msg.Heartbeat():
-                self._notice_thaw()
+                self.freshness.notice_thaw()
                 before = self.membership.lead if self.membership.leader else None
                 self.membership.hear(message)
                 self._beat_if_clock_stands(message)
@@ -181,7 +166,7 @@ class StationCore(Agent):
             case msg.Uplink():
                 self.forwarder.forward(message.control_bundle)
             case msg.Forward():
-                self._gather(message)
+                self._intake.gather(message)
             case msg.Offer():
                 self._transfer.offered(message)
             case msg.OfferLone():
@@ -217,7 +202,7 @@ class StationCore(Agent):
         now_s = self.host.now()
         if self._heard_at_s < now_s:
             self._heard_at_s, self._first_sent_s = now_s, {}
-        if heard.station not in self.fleet.sites or now_s == self._thawed_s:
+        if heard.station not in self.fleet.sites or now_s == self.freshness.thawed_s:
             return
         stood_s = heard.sent_s - self._first_sent_s.setdefault(heard.station, heard.sent_s)
         if stood_s > (BEAT_WALL_S + SAMPLE_WALL_S) * self.host.speed and not self.membership.has_wrong_clock:
@@ -324,82 +309,8 @@ class StationCore(Agent):
         if answer.body is None or not self.calls.is_repeat(request.caller, request.call_id):
             self.calls.reply(request, answer)
 
-    def _gather(self, forward: msg.Forward) -> None:
-        """Write a piece at once, unless it has had to wait. The others that have waited then share its sync."""
-        self._unwritten.append(forward)
-        if forward.sent_s >= self.host.now() - POLL_WALL_S * self.host.speed:
-            self._take_unwritten()
-        elif len(self._unwritten) == 1:
-            call_next_turn(self.host, self._take_unwritten)
-
-    def _take_unwritten(self) -> None:
-        forwards, self._unwritten = self._unwritten, []
-        # A fetch shows whether its sender still has a piece. A larger one may just have met a slow network.
-        stale = [len(one.data) <= PUSH_AGAIN_BYTES and self._is_stale(one.sent_s) for one in forwards]
-        for run in _by_source(compress(forwards, stale)):
-            self._transfer.fetch_again(run)
-        fresh = (one for one, is_stale in zip(forwards, stale, strict=True) if not is_stale)
-        self._take_forwarded([one for one in fresh if not self.has_kept_waiting(one.sent_s)])
-
     def _take_fetched(self, station: str, *batch: bytes) -> None:
-        read = (self.read(station, encoded) for encoded in batch)
-        for run in _by_source(message for message in read if isinstance(message, msg.Forward)):
-            if self.has_kept_waiting(run[0].sent_s):
-                self._transfer.fetch_again(run)
-            else:
-                self._take_forwarded(run)
-
-    def _take_forwarded(self, forwards: list[msg.Forward]) -> None:
-        sure, doubted = list[msg.Forward](), list[msg.Forward]()
-        for one in forwards:
-            (doubted if one.sent_s < self._slowed_s and self._is_stale(one.sent_s) else sure).append(one)
-        for run in _by_source(doubted):
-            spawn(self._store_if_still_held(run))
-        self._store_forwarded(sure)
-
-    async def _store_if_still_held(self, run: list[msg.Forward]) -> None:
-        """Store pieces that have been long on their way only on word that their sender has not let them go.
-
-        Lags that are each too short to count can add up, and then cannot be told from a slow network.
-        """
-        if (held_s := await self._transfer.last_held_s(run)) is None:
-            return
-        if self.has_kept_waiting(held_s):
-            self._transfer.fetch_again(run)
-        else:
-            self._store_forwarded(run)
-
-    def _store_forwarded(self, forwards: list[msg.Forward]) -> None:
-        taken = self.store.take_all((one.piece, one.data, one.station) for one in forwards)
-        for output in dict.fromkeys(held.piece.output for held in taken):
-            self._piece_stored(output)
-        for run in _by_source(one for one in forwards if self.store.awaits(one.piece)):
-            self._transfer.fetch_again(run)
-
-    def has_kept_waiting(self, sent_s: float) -> bool:
-        """Return whether a piece that was sent at `sent_s` may have lain unread while this station was frozen or slow.
-
-        A piece must be durable soon after it has come, so such a one is dropped. Its sender sends it again.
-        """
-        self._notice_thaw()
-        self._notice_lag()
-        has_waited_out_a_lag = sent_s < min(self._lagged_s, self.host.now() - self.host.stale_s)
-        return has_waited_out_a_lag or sent_s < min(self._thawed_s, self.host.now() - FRESH_S)
-
-    def _is_stale(self, sent_s: float) -> bool:
-        """Return whether a piece has been long on its way, and not because this station was frozen."""
-        self._notice_thaw()
-        return self._thawed_s <= sent_s < self.host.now() - self.host.stale_s
-
-    def _notice_lag(self) -> None:
-        if (now_s := self.host.now()) > self._ticked_s + ROUND_WALL_S * self.host.speed:
-            self._lagged_s = now_s
-        if now_s > self._ticked_s + (BEAT_WALL_S + POLL_WALL_S) * self.host.speed:
-            self._slowed_s = now_s
-
-    def _notice_thaw(self) -> None:
-        if (frozen_s := self.host.frozen_s) > self._frozen_s:
-            self._frozen_s, self._thawed_s = frozen_s, self.host.now()
+        self._intake.take_fetched(self.read(station, encoded) for encoded in batch)
 
     def _piece_stored(self, output: Output) -> None:
         self.products.shelf.release_pieces(output.job)
@@ -457,9 +368,7 @@ class StationCore(Agent):
         self.membership.tick()
         self.almanac_keeper.keep()  # A leader changes the almanac of its own site.
         self._passes.follow_almanac()
-        self._notice_thaw()
-        self._notice_lag()
-        self._ticked_s = now_s
+        self.freshness.tick()
         self.send_heartbeat()
         self.calls.give_up_on_unreachable()
         self.forwarder.review()

@@ -22,13 +22,15 @@ from overfly.model.fleet import Fleet
 from overfly.model.messages import Unbacked
 from overfly.model.plan import Output
 from overfly.model.ports import Host
+from overfly.model.timeouts import ROUND_WALL_S
 
 BELIEVE_S = 600
 OFFER_AGAIN_S = 60
-TURN_S = 3 * OFFER_AGAIN_S
-"""One station gets several offers before it is the next one's turn, since any of them may be lost."""
-SLOW_TURN_S = 7 * OFFER_AGAIN_S
-"""The turn of a station that has fetched once and said no more, since the bytes may still be on a slow network."""
+"""The time between two offers. On a fast clock it is `ROUND_WALL_S`, since the stations are no faster then."""
+TURN_OFFERS = 3
+"""One station gets so many offers before it is the next one's turn, since any of them may be lost."""
+SLOW_TURN_OFFERS = 7
+"""The same for a station that has fetched once and said no more, since the bytes may still be on a slow network."""
 
 
 @dataclass(slots=True)
@@ -43,9 +45,9 @@ class _Search:
     asked_s: dict[str, float] = field(default_factory=dict)
     """When each station's last turn began."""
 
-    def take_turn(self, stations: Sequence[str], now_s: float) -> None:
+    def take_turn(self, stations: Sequence[str], now_s: float, gap_s: float) -> None:
         """If the turn is over, give the next to the first of `stations` that has waited longest."""
-        turn_s = SLOW_TURN_S if self.fetches == 1 else TURN_S
+        turn_s = gap_s * (SLOW_TURN_OFFERS if self.fetches == 1 else TURN_OFFERS)
         if self.station not in stations or now_s >= self.asked_s[self.station] + turn_s:
             self.station, self.fetches = min(stations, key=lambda name: self.asked_s.get(name, -math.inf)), 0
             self.asked_s[self.station] = now_s
@@ -66,8 +68,12 @@ class LoneKeeper:
         self._to_review = InTurns[str](host, self._review_job)
         self._reviewed_s = host.now()
 
+    @property
+    def _gap_s(self) -> float:
+        return max(OFFER_AGAIN_S, ROUND_WALL_S * self._host.speed)
+
     def tick(self) -> None:
-        if self._host.now() >= self._reviewed_s + OFFER_AGAIN_S:
+        if self._host.now() >= self._reviewed_s + self._gap_s:
             self._reviewed_s = self._host.now()
             self._searches = {o: search for o, search in self._searches.items() if self._store.pieces(o)}
             self._to_review.add(self._store.jobs)
@@ -91,7 +97,7 @@ class LoneKeeper:
     def unbacked(self) -> Unbacked | None:
         """Return the count of the pieces for which the first turn has found no other holder, if there are any."""
         now_s = self._host.now()
-        searches = [search for search in self._searches.values() if search.since_s + TURN_S <= now_s]
+        searches = [s for s in self._searches.values() if s.since_s + TURN_OFFERS * self._gap_s <= now_s]
         if not searches:
             return None
         since_s = min(search.since_s for search in searches)
@@ -109,7 +115,7 @@ class LoneKeeper:
     def _review_job(self, job: str) -> None:
         for output in self._store.jobs.get(job, ()):
             if (lone := self._lone_pieces(output)) and (stations := self._in_order(job)):
-                (search := self._searches[output]).take_turn(stations, self._host.now())
+                (search := self._searches[output]).take_turn(stations, self._host.now(), self._gap_s)
                 pieces = tuple(sorted(held.piece.index for held in lone))
                 self._tell(search.station, msg.OfferLone(self._host.name, output, pieces))
 

@@ -56,3 +56,10 @@ Hours 27 to 30 of the day in daylight had run to the limit of 12 hours and faile
 The receiver of two senders' turns interleaved them, so an oversize piece and the next one were both late. The oversize one lost its slot, and the other might, with no cause that its sender could know.
 The receiver now lets the earlier piece end first, as a sender does. If the next still loses its slot, its sender says so, and the receiver logs the cause.
 The oversize piece is not yet stored there at that moment, so the event names its `sender`, and the check looks for the output at that station.
+
+At first a sender told of every lost slot. Those messages shifted the random delays of `test_sites_that_are_paused_again_and_again...`, which then failed: a spare for a copy that was only thought lost took its own job's slot, and the repair was for no lost pass.
+That weakness is older. Before any of this, the test failed on two of eight other seeds. A sender now tells only where the receiver has said that it was pushed, which also spares stations that lag.
+
+## The main job
+
+Hour 13 of the reference day under churn, with 539 jobs, one run each on a busy machine: p95 59.0 min before and 58.6 after, and 288 s of CPU against 240. The run before went on for longer.

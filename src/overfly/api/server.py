@@ -1,7 +1,8 @@
 """Serves HTTP on the running event loop, with limits on request size, request time and open connections.
 
 uvicorn parses and answers, but it has no limit on a request's head, on the time that a request takes to arrive, on
-pipelined requests, or on a client that does not read. So its protocol is subclassed here to add them.
+pipelined requests, or on a client that does not read. So its protocol is subclassed here to add them. That class is
+not public, so `pyproject.toml` allows no later uvicorn than has been tested.
 """
 
 import asyncio
@@ -48,6 +49,8 @@ MAX_ANONYMOUS = 1024
 MAX_WITH_TOKENS = 8192
 
 _SLICE_BYTES = 4096
+_TCP_NOTSENT_LOWAT = 25
+"""This is Linux's number for the option. The builds of conda-forge lack its name in `socket`."""
 
 
 async def serve(
@@ -99,7 +102,7 @@ async def serve(
         try:
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
             # What the kernel has taken goes out even after a token is revoked, so let it take little ahead.
-            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, 2 * PART_BYTES)
+            sock.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, 2 * PART_BYTES)
             await loop.connect_accepted_socket(
                 lambda: connection, sock, ssl=tls, ssl_handshake_timeout=STUCK_WALL_S if tls else None
             )

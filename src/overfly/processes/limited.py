@@ -34,6 +34,7 @@ import psutil
 from overfly.model.errors import OverflyError, SceneUnreadable
 from overfly.model.timeouts import SAMPLE_WALL_S
 from overfly.processes.forks import adopt_orphans, fork, give_back_free_memory, outlive_parent
+from overfly.processes.memory_file import memory_file
 
 MAX_PROCESSES = 32
 """The most processes that may run at once, counting the worker and the programs that it starts."""
@@ -72,7 +73,7 @@ class LimitedProcess:
 
     def __init__(self, work: Callable[[], bytes], limits: Limits) -> None:
         with contextlib.ExitStack() as opened:
-            self._outcome = os.memfd_create("outcome")
+            self._outcome = memory_file("outcome")
             opened.callback(os.close, self._outcome)
             self._line, theirs = socket.socketpair()
             opened.enter_context(self._line)

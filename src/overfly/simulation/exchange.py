@@ -24,6 +24,7 @@ from msgspec import Struct
 from overfly.model import codec
 from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
 from overfly.model.timeouts import SILENT_WALL_S
+from overfly.processes.memory_file import memory_file
 
 _OUTBOX_BYTES = 1 << 32
 """The size of each outbox's memory mapping. Only the pages that have been written use physical memory."""
@@ -159,7 +160,7 @@ class _Outbox:
     """
 
     def __init__(self, partitions: int) -> None:
-        file = os.memfd_create("outbox")
+        file = memory_file("outbox")
         os.ftruncate(file, _OUTBOX_BYTES)
         self.memory = memoryview(mmap.mmap(file, _OUTBOX_BYTES))
         os.close(file)

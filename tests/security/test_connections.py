@@ -64,6 +64,33 @@ def test_an_address_gets_few_handshakes_unless_they_lead_to_credentials(
         uvloop.run(scenario(listener))
 
 
+def test_a_scarce_turn_goes_to_the_newest_caller_that_is_still_there(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Many callers wait behind two, of which one shows its credentials late, and the last of them hangs up."""
+    monkeypatch.setattr(connections, "HANDSHAKES_PER_S", 1e-4)
+    monkeypatch.setattr(connections, "HANDSHAKE_BURST", 1.5)
+    monkeypatch.setattr(connections, "STUCK_WALL_S", 3600, raising=False)
+    limit, served = ConnectionLimit(64), list[socket.socket]()
+
+    async def serve(connection: socket.socket, _: str) -> None:
+        served.append(held.enter_context(connection))
+        await asyncio.Event().wait()
+
+    async def scenario() -> list[object]:
+        accepting = asyncio.create_task(accept_for_ever(listener, limit, serve, is_tls=True))
+        await until(lambda: len(asyncio.all_tasks()) == 2 + len(callers) and bool(served))
+        await asyncio.sleep(0)
+        callers.pop().close()
+        limit.discard(served[0])
+        await until(lambda: len(served) == 4)
+        accepting.cancel()
+        return [connection.getpeername() for connection in served]
+
+    with ExitStack() as held:
+        listener = held.enter_context(socket.create_server(("127.0.0.1", 0), backlog=128))
+        callers = [held.enter_context(socket.create_connection(listener.getsockname())) for _ in range(41)]
+        assert uvloop.run(scenario()) == [callers[place].getsockname() for place in (0, 1, -1, -2)]
+
+
 def served_amid_strangers(monkeypatch: pytest.MonkeyPatch, *, has_called_before: bool) -> list[str]:
     """Have `MEMBER` call three times in a flood from 60 addresses, and return who got a handshake in that flood."""
     monkeypatch.setattr(connections, "HANDSHAKES_PER_S", 1e-4)

@@ -223,9 +223,19 @@ def test_only_stations_are_heard_between_stations_and_by_their_certified_names(t
 
         oregon = station("oregon", keys)
         oregon.start(lambda *said: heard.put_nowait(said))
+        for said in (
+            b"",
+            b"\x16\x03\x01",
+        ):  # One that hangs up before or within its handshake is not rejected.
+            answer, leaver = await asyncio.open_connection(*addresses["oregon"])
+            leaver.write(said)
+            await asyncio.sleep(0.05)
+            leaver.write_eof()
+            await answer.read()
+            leaver.close()
         _, stranger = await asyncio.open_connection(*addresses["oregon"])
         stranger.write(frame(b"svalbard") + frame(b"from a stranger"))
-        assert (await rejected.get()).startswith("TLS")
+        assert (await rejected.get()).startswith("TLS: [SSL")
         stranger.close()
 
         satellites = posing(keys, "a-000", "svalbard")

@@ -16,7 +16,7 @@ from collections.abc import Callable, Collection, Coroutine, Iterable
 from contextlib import suppress
 from functools import lru_cache
 
-from overfly.model.timeouts import SAMPLE_WALL_S
+from overfly.model.timeouts import SAMPLE_WALL_S, STUCK_WALL_S, TICK_WALL_S
 from overfly.security.leaky_bucket import LeakyBucket
 
 HANDSHAKES_PER_S, HANDSHAKE_BURST = 30, 30
@@ -82,26 +82,54 @@ class ConnectionLimit:
 
 
 class _Handshakes:
-    """The turns of one address, or of all that are not known."""
+    """The turns of one address, or of all that are not known.
+
+    The newest caller goes first. In a long queue the oldest is always about to give up, so it would never show its
+    credentials, and the address would never earn the turns that empty the queue.
+    """
 
     def __init__(self, rates: int = 1, bursts: int = 1) -> None:
         self._cost_wall_s = 1 / (rates * HANDSHAKES_PER_S)
-        self._pace, self._queue = LeakyBucket(bursts * HANDSHAKE_BURST * self._cost_wall_s), asyncio.Lock()
+        self._pace = LeakyBucket(bursts * HANDSHAKE_BURST * self._cost_wall_s)
+        self._waiting: dict[asyncio.Future[bool], socket.socket] = {}
+        self._timer: asyncio.Handle | None = None
 
     async def take_turn(self, connection: socket.socket) -> bool:
-        """Return False for a caller that would wait and has hung up. A node that was paused finds many of those."""
-        async with self._queue:
-            if wait_wall_s := self._pace.wait_wall_s():
-                hang_up = select.poll()
-                hang_up.register(connection, select.POLLRDHUP)
-                if hang_up.poll(0):
-                    return False
-                await asyncio.sleep(wait_wall_s)
-            self._pace.charge(self._cost_wall_s)
-            return True
+        """Return False for a caller that has waited too long, or has hung up. A paused node finds many of those."""
+        turn = asyncio.Future[bool]()
+        self._waiting[turn] = connection
+        try:
+            self._give_turns()
+            async with asyncio.timeout(STUCK_WALL_S):
+                return await turn
+        except TimeoutError:
+            return False
+        finally:
+            self._waiting.pop(turn, None)
 
     def reward(self) -> None:
         self._pace.charge(-2 * self._cost_wall_s)
+        self._give_turns()
+
+    def _give_turns(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        while self._waiting:
+            if wait_wall_s := self._pace.wait_wall_s():
+                self._timer = asyncio.get_running_loop().call_later(
+                    max(wait_wall_s, TICK_WALL_S), self._give_turns
+                )
+                return
+            turn, connection = self._waiting.popitem()
+            if not turn.done():
+                turn.set_result(not _has_hung_up(connection))
+                self._pace.charge(self._cost_wall_s * turn.result())
+
+
+def _has_hung_up(connection: socket.socket) -> bool:
+    hang_up = select.poll()
+    hang_up.register(connection, select.POLLRDHUP)
+    return bool(hang_up.poll(0))
 
 
 async def accept_for_ever(

@@ -23,6 +23,8 @@ from overfly.security.trust import AUTHORITY, certified_node_id, read_control_bu
 _STREAM_BYTES = 2**20
 _ALPN = f"overfly/{PROTOCOL}"
 """Both ends must name this in the handshake (RFC 7301). A radio does not ask for it, since it speaks TCPCL."""
+_HANG_UPS = ssl.SSLEOFError, ssl.SSLZeroReturnError, ssl.SSLSyscallError
+"""A caller that only goes away or falls silent, as one that restarts does, has not been rejected."""
 MAX_HANDSHAKES = 128
 """The most handshakes that may be in progress on one port."""
 
@@ -65,7 +67,9 @@ class Identity:
         except ssl.SSLCertVerificationError as error:
             self.reject(service, address[0], f"answered for {peer}: {error.verify_message}")
             raise
-        name = peer_name(tls := writer.get_extra_info("ssl_object"))
+        if (name := peer_name(tls := writer.get_extra_info("ssl_object"))) is None:
+            writer.transport.abort()
+            raise ConnectionResetError(f"{peer} has hung up")
         if objection := _protocol_objection(name, tls) if name == peer else f"{name} answered for {peer}":
             writer.transport.abort()
             self.reject(service, address[0], objection)
@@ -102,11 +106,13 @@ class Identity:
             )
         except OSError as error:
             line.close()
-            self.reject(service, caller, f"TLS: {error or 'it hung up'}")
+            if isinstance(error, ssl.SSLError) and not isinstance(error, _HANG_UPS):
+                self.reject(service, caller, f"TLS: {error}")
             return
         handshakes.discard(line)
         try:
-            name = peer_name(tls := transport.get_extra_info("ssl_object"))
+            if (name := peer_name(tls := transport.get_extra_info("ssl_object"))) is None:
+                return
             objection = _protocol_objection(name, tls) if name in welcome else f"{name} has no business here"
             if objection:
                 self.reject(service, caller, objection)
@@ -140,8 +146,8 @@ def _protocol_objection(name: str, tls: ssl.SSLObject | None) -> str | None:
     return f"{name}: {OTHER_PROTOCOL}" if tls and tls.selected_alpn_protocol() != _ALPN else None
 
 
-def peer_name(tls: ssl.SSLObject | None) -> str:
-    """Return the node name in the peer's verified certificate, or "" if the connection has ended already."""
-    certificate = tls.getpeercert(binary_form=True) if tls else None
-    node_id = certified_node_id(certificate) if certificate else None
-    return unquote((node_id or "").removeprefix("dtn://").removesuffix("/"))
+def peer_name(tls: ssl.SSLObject | None) -> str | None:
+    """Return the node name in the peer's verified certificate, or None if the connection has ended already."""
+    if tls is None or (certificate := tls.getpeercert(binary_form=True)) is None:
+        return None
+    return unquote((certified_node_id(certificate) or "").removeprefix("dtn://").removesuffix("/"))

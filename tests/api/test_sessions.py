@@ -2,6 +2,8 @@
 
 import asyncio
 import hashlib
+from contextlib import ExitStack
+from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
 import httpx
@@ -14,6 +16,8 @@ from overfly.api.sessions import with_sessions
 from overfly.client.connection import Connection
 from overfly.model.errors import InputError, NoAnswer, Unavailable
 from overfly.model.sessions import RUN, Session, name_of_run
+from overfly.runtime.layout import Deployment, Folders, lay_out_locally
+from tests.fleets import small
 
 URL, TOKEN = "http://127.0.0.1:1", "the-token"
 HASH_OF = AsyncMock(return_value=hashlib.sha256(TOKEN.encode()).digest())
@@ -82,6 +86,23 @@ def test_a_session_cannot_be_made_out_to_another_port_or_run() -> None:
     assert code_for(Session.of(TOKEN.encode(), second, "2")) == 200
     assert code_for(Session.of(TOKEN.encode(), second, "1")._replace(port="2")) == 401
     assert code_for(Session.of(TOKEN.encode(), first, "2")._replace(run=second)) == 401
+
+
+def test_a_fleet_takes_no_session_for_a_port_that_another_may_have_had_without_being_told_of_it(
+    tmp_path: Path,
+) -> None:
+    """So it is with the ports of the original, for a fleet that has been restored."""
+
+    def code_for(port: int) -> int:
+        session = Session.of(TOKEN.encode(), name_of_run(b"lasting", b"run"), str(port))
+        request = httpx.Request("GET", URL, headers={"Authorization": f"Bearer {session}"})
+        return answer_of(b"run", request, *restored.other_fleets_ports).status_code
+
+    with ExitStack() as held:
+        original, layout = (lay_out_locally(small(), held) for _ in range(2))
+    restored = Deployment(small(), layout, Folders(*4 * [tmp_path]), TOKEN, Path(), 0, Path(), b"key")
+    assert set(map(code_for, original.api_ports)) == {503}
+    assert set(map(code_for, {*layout.api_ports, 8080, 50_000})) == {200}
 
 
 def test_a_client_does_not_follow_its_url_to_a_restored_fleet(monkeypatch: pytest.MonkeyPatch) -> None:

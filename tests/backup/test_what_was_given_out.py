@@ -1,6 +1,5 @@
-"""A restored fleet knows which `ipn:` numbers and which ports the original has used."""
+"""A restored fleet knows which `ipn:` numbers the original has used."""
 
-import json
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -8,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.backup.folder import Backup
-from overfly.backup.lost_folders import Leftovers, find_leftovers
+from overfly.backup.lost_folders import Leftovers
 from overfly.backup.restore import restore_cluster, restore_fleet
 from overfly.backup.take import take_backup
 from overfly.model.errors import InputError
@@ -18,7 +17,6 @@ from overfly.runtime.cluster import credentials
 from overfly.runtime.cluster.file import Cluster, Host
 from overfly.runtime.cluster.placement import place
 from tests.backup.test_backups import Api
-from tests.fleets import SMALL
 from tests.runtime.test_stops_of_a_cluster import write_fleet
 
 
@@ -27,10 +25,6 @@ def backup_with(folder: Path, **fields: object) -> Backup:
     snapshot = replace(api.snapshot(), **fields)
     api.snapshot = lambda: snapshot
     return take_backup(api, folder / "backup")
-
-
-def former_ports_of(data: Path) -> set[int]:
-    return set(json.loads((data / "state.json").read_bytes())["former_ports"])
 
 
 @pytest.mark.parametrize(
@@ -61,12 +55,3 @@ def test_nor_does_a_restore_into_new_bundles(tmp_path: Path) -> None:
     credentials.create(tmp_path / "bundles", file, Cluster(2, datetime.now(UTC) - timedelta(hours=1), hosts))
     with pytest.raises(InputError, match="first_ipn"):
         restore_cluster(backup, tmp_path / "bundles", tmp_path / "data", (), Leftovers())
-
-
-def test_a_restore_takes_the_originals_ports_from_the_backup_and_from_its_folder(tmp_path: Path) -> None:
-    lost, backup = tmp_path / "lost", backup_with(tmp_path, ports=(1, 2))
-    restore_fleet(backup, SMALL, lost, (), Leftovers())
-    assert former_ports_of(lost) == {1, 2}
-    ports = json.loads((lost / "state.json").read_bytes())["layout"]["ports"].values()
-    restore_fleet(backup, SMALL, tmp_path / "data", (), find_leftovers(disks=[lost]))
-    assert former_ports_of(tmp_path / "data") == {1, 2, *(own["api"] for own in ports if "api" in own)}

@@ -23,7 +23,7 @@ from overfly.cli.jobs import read_json
 from overfly.client import Client
 from overfly.contacts.plan import ContactPlan
 from overfly.model.almanac import Almanac, FleetVersion
-from overfly.model.endpoints import held_urls
+from overfly.model.endpoints import held_endpoints
 from overfly.model.errors import OverflyError
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.model.job_format import parse_job
@@ -234,7 +234,7 @@ def test_a_name_that_no_file_can_have_is_bad_input(tmp_path: Path, name: str) ->
         with pytest.raises(OverflyError, match="no file can have this name") as refusal:
             read()
         assert str(refusal.value).isprintable()
-    assert held_urls(tmp_path / name) == []
+    assert held_endpoints(tmp_path / name) is None
 
 
 @pytest.mark.parametrize(

@@ -14,7 +14,7 @@ import httpx
 import pytest
 
 from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, overfly, three_site_fleet
-from tests.cluster.test_up import JOB, Up, up
+from tests.cluster.test_up import JOB, Up, first_token, up
 
 KEY = JOB["key"]
 
@@ -53,7 +53,7 @@ def original(tmp_path_factory: pytest.TempPathFactory) -> Stopped:
     fleet, data = three_site_fleet(folder, "archive_after_h = 0.01", "byte_scale = 1000"), folder / "data"
     with running(fleet, data) as first:
         first.ask("POST", "", JOB)
-        stopped = Stopped(fleet, data, first.product(KEY), first.token)
+        stopped = Stopped(fleet, data, first.product(KEY), first_token(data))
         eventually(lambda: events(data, "archived") and len(stopped.product_files()) >= 2)
         answers_as_before(first, stopped)
     for path in data.glob("disks/nodes/*/disk.sqlite"):
@@ -203,6 +203,6 @@ def test_damage_to_the_launchers_own_files_loses_neither_the_fleet_nor_its_time(
     for table in stopped.data.glob("disks/contacts/*/*.table"):
         flip(table, 6)
     with running(stopped.fleet, stopped.data) as fleet:
-        assert fleet.token == stopped.token and len(stopped.alarms()) == 1
+        assert first_token(stopped.data) == stopped.token and len(stopped.alarms()) == 1
         answers_as_before(fleet, stopped)
     assert events(stopped.data, "started")[-1]["t"] == pytest.approx(stopped_s, abs=1)

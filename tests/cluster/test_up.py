@@ -84,6 +84,16 @@ class Up:
         eventually(lambda: self.ask("GET", f"/{key}").json()["status"] in ("delivered", "failed"))
         return self.ask("GET", f"/{key}/product").raise_for_status().content
 
+    def codes_for(self, token: str) -> set[int]:
+        """Return how the sites answer a token, once all are sure."""
+
+        def codes() -> set[int]:
+            headers = {"Authorization": f"Bearer {token}"}
+            found = {self.http.get(f"{url}/v1/tokens", headers=headers).status_code for url in self.urls}
+            return set() if 503 in found else found
+
+        return eventually(codes, self.launcher)
+
     def named(self, title: str) -> list[psutil.Process]:
         return survivors(family(self.launcher), title)
 
@@ -93,6 +103,10 @@ def up(fleet: Path, data: Path, *options: str) -> Iterator[Up]:
     (data / "endpoints.json").unlink(missing_ok=True)
     with overfly("up", "--fleet", fleet, "--data", data, "--speed", 200, *options) as launcher:
         yield Up(launcher, data)
+
+
+def first_token(data: Path) -> str:
+    return json.loads((data / "state.json").read_text())["token"]
 
 
 def refusal(fleet: Path, data: Path) -> str:
@@ -107,10 +121,11 @@ def test_it_carries_on_after_a_stop_and_after_a_kill(tmp_path: Path) -> None:
     with up(fleet, data) as first:
         assert first.ask("POST", "", JOB).status_code in (200, 201)
         assert "is running there" in refusal(fleet, data)
+        lasting, client = first_token(data), Client.from_folder(data, retry_for_s=PATIENCE_WALL_S)
         processes = family(first.launcher)
         first.launcher.terminate()
         assert first.launcher.wait(PATIENCE_WALL_S) == 0
-        assert survivors(processes) == []
+        assert survivors(processes) == [] and not (data / "endpoints.json").exists()
     assert "is not the fleet" in refusal(SMALL, data)
 
     # The policy may change while a job is under way, even in a folder from before its state described the world.
@@ -120,8 +135,10 @@ def test_it_carries_on_after_a_stop_and_after_a_kill(tmp_path: Path) -> None:
     (data / "state.json").write_text(json.dumps(state | {"world": None}))
     assert "is not the fleet" in refusal(SMALL, data)
     with up(fleet, data) as second:
-        assert second.token == first.token
         product = second.product("rotterdam")
+        assert first.token != lasting == first_token(data)
+        assert second.codes_for(first.token) == {401} and second.codes_for(lasting) == {200}
+        link = httpx.URL(client.link("rotterdam").url).path
         processes = family(second.launcher)
         for process in processes:
             process.suspend()
@@ -131,6 +148,10 @@ def test_it_carries_on_after_a_stop_and_after_a_kill(tmp_path: Path) -> None:
     with up(fleet, data) as third:
         assert third.product("rotterdam") == product
         assert third.ask("POST", "", JOB).status_code == 200
+        assert third.codes_for(second.token) == {401}
+        assert eventually(lambda: httpx.get(third.urls[0] + link, trust_env=False).content == product)
+        with client:
+            assert client.delete_product("rotterdam").removed
     for log in (data / "events").iterdir():
         times_s = [json.loads(line)["t"] for line in log.read_text().split("\n")[:-1]]
         assert times_s == sorted(times_s)
@@ -143,6 +164,7 @@ def test_its_token_goes_to_no_stranger_once_it_is_killed_and_can_be_replaced(tmp
         with Client.from_folder(copy, retry_for_s=PATIENCE_WALL_S) as by_copy:
             ada = by_copy.add_token(Principal("ada", "operator"))
         operator.submit(JOB)
+        lasting = first_token(data)
         clients = [Client.from_folder(path, retry_for_s=0) for path in (data, copy)]
         processes = family(first.launcher)
         first.launcher.kill()
@@ -159,7 +181,7 @@ def test_its_token_goes_to_no_stranger_once_it_is_killed_and_can_be_replaced(tmp
         send_nothing()
         with up(fleet, data, "--new-token") as second:
             send_nothing()
-            assert second.token != first.token and second.product("rotterdam")
+            assert first_token(data) != lasting and second.product("rotterdam")
             with Client(second.urls, ada, retry_for_s=PATIENCE_WALL_S) as other:
                 assert other.status("rotterdam").status == "delivered"
             passed_on = Session.of(ada.encode(), "", str(addresses[0][1]))
@@ -167,14 +189,12 @@ def test_its_token_goes_to_no_stranger_once_it_is_killed_and_can_be_replaced(tmp
                 second.urls[0] + "/v1/fleet", headers={"Authorization": f"Bearer {passed_on}"}
             )
             assert "has left the port" in answer.text
-            old = {"Authorization": f"Bearer {first.token}"}
-            assert {second.http.get(f"{url}/v1/fleet", headers=old).status_code for url in second.urls} == {
-                401
-            }
+            assert second.codes_for(first.token) == second.codes_for(lasting) == {401}
+            renewed = first_token(data)
         assert select.select(strangers, [], [], 0)[0] == []
     with up(fleet, data) as third:
-        assert third.token == second.token
-    assert first.token not in (data / "state.json").read_text()
+        assert third.codes_for(renewed) == {200}
+    assert lasting not in (data / "state.json").read_text()
 
 
 @pytest.mark.parametrize("data", ["data", "."], ids=["elsewhere", "in place"])

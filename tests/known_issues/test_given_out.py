@@ -1,4 +1,4 @@
-"""An `ipn:` number, a port or a message's id, of which a fleet is not told that it has been used."""
+"""An `ipn:` number or a message's id, of which a fleet is not told that it has been used."""
 
 from contextlib import suppress
 from pathlib import Path
@@ -10,10 +10,9 @@ from overfly.backup.restore import restore_fleet
 from overfly.model.errors import InputError
 from overfly.model.fleet_file import load_fleet
 from overfly.model.numbering import Numbering
-from tests.backup.test_what_was_given_out import backup_with, former_ports_of
+from tests.backup.test_what_was_given_out import backup_with
 from tests.desk.test_clerk import HOUR_S, add_webhooks, place, played
 from tests.desk.world import World
-from tests.fleets import SMALL
 from tests.known_issues.marks import known_issue, known_issue_with_control, promised
 from tests.runtime.test_stops_of_a_cluster import write_fleet
 from tests.simulation.test_stops import retire_under
@@ -39,16 +38,6 @@ def test_a_restore_of_an_earlier_backup_gives_no_number_out_again(tmp_path: Path
         restore_fleet(backup, write_fleet(tmp_path / "new.toml", "b"), tmp_path / "data", (), Leftovers())
     with promised():
         assert not (tmp_path / "data").exists()
-
-
-@known_issue_with_control("a port that a restore is not told of looks like that of the user's own proxy")
-def test_a_restored_fleet_refuses_a_port_to_which_the_original_moved_after_the_backup(
-    tmp_path: Path, is_triggered: bool
-) -> None:
-    backup = backup_with(tmp_path, ports=(1,) if is_triggered else (1, 2))
-    restore_fleet(backup, SMALL, tmp_path / "data", (), Leftovers())
-    with promised():
-        assert 2 in former_ports_of(tmp_path / "data")
 
 
 @known_issue("a webhook of an earlier release has no salt, so that a repeat across the upgrade keeps its id")

@@ -16,6 +16,6 @@ def test_no_module_uses_such_a_name() -> None:
 
 
 def test_a_file_in_memory_holds_its_bytes_and_reaches_no_other_program() -> None:
-    with open(memory_file("test"), "r+b", buffering=0) as file:
+    with os.fdopen(memory_file("test"), "r+b", buffering=0) as file:
         file.write(b"bytes")
         assert os.pread(file.fileno(), 9, 0) == b"bytes" and not os.get_inheritable(file.fileno())

@@ -8,7 +8,7 @@ Authentication, rate limits and status reads run in a site's API process. The ro
 """
 
 import time
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Container
 
 from fastapi import APIRouter, FastAPI, Request, Response
 from fastapi.exceptions import RequestValidationError
@@ -52,7 +52,7 @@ def make_front(
     now: Callable[[], float] = time.monotonic,
     *,
     run: str = "",
-    former_ports: Iterable[int] = (),
+    other_fleets_ports: Container[int] = (),
 ) -> ASGIApp:
     """Return the application that the API process serves. `site` relays a request to the application of `make_api`."""
     changes = witnessed(site, tell_witness) if tell_witness else site
@@ -60,7 +60,7 @@ def make_front(
     limited = Batches(with_confirmations(with_limits(paced)), paced, now)
     public = with_links(public_pages(site), with_limits(site), tokens)
     front = with_haste_curbed(guard(with_statuses(limited, records, archived), public, tokens, reject))
-    return with_sessions(front, run, former_ports, tokens.hash_of)
+    return with_sessions(front, run, other_fleets_ports, tokens.hash_of)
 
 
 def _without_stray_input(site: ASGIApp) -> ASGIApp:

@@ -1,6 +1,6 @@
 """Serves the snapshot and the archive that `overfly backup` reads. Any site can read them without the leader."""
 
-from collections.abc import Awaitable, Collection
+from collections.abc import Awaitable
 
 import msgspec
 from fastapi import APIRouter, Request, Response
@@ -32,13 +32,13 @@ from overfly.model.trail import TOPICS, count_in, count_key
 from overfly.security.tokens import hashes_in
 
 
-def backup_routes(site: SiteCore, fleet_id: str = "", ports: Collection[int] = ()) -> APIRouter:
+def backup_routes(site: SiteCore, fleet_id: str = "") -> APIRouter:
     routes = APIRouter(prefix="/v1/backup", tags=["operators"], dependencies=[OPERATORS_ONLY])
 
     @routes.get("")
     async def snapshot() -> Response:
         """Get the job records at one moment, with the planned outages and the hashes of the tokens."""
-        return await awaited(spawn(_answer(_snapshot(site, fleet_id, ports))))
+        return await awaited(spawn(_answer(_snapshot(site, fleet_id))))
 
     @routes.get("/segments/{number}")
     async def segment(number: int) -> Response:
@@ -64,7 +64,7 @@ async def _answer(reading: Awaitable[object]) -> Response:
     return respond(found) if isinstance(found, Answer) else as_json(200, found)
 
 
-async def _snapshot(site: SiteCore, fleet_id: str, ports: Collection[int] = ()) -> Snapshot:
+async def _snapshot(site: SiteCore, fleet_id: str) -> Snapshot:
     """Return all that a backup has of the records, from a single read.
 
     So a job that is being archived is either in the snapshot or in a counted segment, and never in both or neither. And
@@ -97,7 +97,6 @@ async def _snapshot(site: SiteCore, fleet_id: str, ports: Collection[int] = ()) 
         sites=len(site.fleet.sites),
         trail={topic: count_in(trail.get(count_key(topic))) for topic in TOPICS},
         numbering=Numbering.of(site.fleet),
-        ports=tuple(sorted(ports)),
     )
 
 

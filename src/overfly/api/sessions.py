@@ -3,7 +3,8 @@
 This runs in the API process.
 """
 
-from collections.abc import Awaitable, Callable, Iterable
+import re
+from collections.abc import Awaitable, Callable, Container
 
 from starlette.datastructures import MutableHeaders
 from starlette.responses import Response
@@ -15,18 +16,23 @@ from overfly.model.errors import Unavailable
 from overfly.model.sessions import RUN, SESSION, Session
 
 _OTHER_RUN = "this session is not for the present run of this fleet"
-_MOVED = "this fleet has left the port that was called; use the URLs in its endpoints.json"
+_MOVED = (
+    "this fleet has left the port that was called, or never had it; use the URLs in its endpoints.json, or give your "
+    "proxy HTTPS or a port below 10000"
+)
 
 
 def with_sessions(
-    front: ASGIApp, run: str, former_ports: Iterable[int], hash_of: Callable[[str], Awaitable[bytes | None]]
+    front: ASGIApp,
+    run: str,
+    other_fleets_ports: Container[int],
+    hash_of: Callable[[str], Awaitable[bytes | None]],
 ) -> ASGIApp:
-    """`hash_of` finds a token's hash by its mark. A port that the fleet never had is that of the user's own proxy."""
-    left = set(map(str, former_ports))
+    """`hash_of` finds a token's hash by its mark. A port that no fleet is given is that of the user's own proxy."""
 
     async def redeem(session: Session, headers: MutableHeaders) -> Response | None:
         """Put a genuine session's token in its place, or return why that cannot be tried. `front` refuses any other."""
-        if session.port in left:
+        if re.fullmatch("[0-9]{1,5}", session.port) and int(session.port) in other_fleets_ports:
             return as_json(503, {"reason": _MOVED})
         if session.run != run:
             return as_json(401, {"reason": _OTHER_RUN}, {RUN: run, "WWW-Authenticate": "Bearer"})

@@ -101,8 +101,6 @@ class Manifest(Extensible, frozen=True):
     sites: int | None = None
     """How many control sites the fleet had."""
     numbering: Numbering | None = None
-    ports: tuple[int, ...] = ()
-    """As in `Snapshot.ports`."""
 
 
 def segment_name(number: int) -> str:

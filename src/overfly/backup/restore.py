@@ -58,7 +58,7 @@ from overfly.runtime.cluster import credentials
 from overfly.runtime.cluster.host import host_folders, prepare_restored_host
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, write_first_copy
 from overfly.runtime.etcd.owner import OWNER, of_another_cluster, read_owner
-from overfly.runtime.launch.up import ports_served, prepare_restored
+from overfly.runtime.launch.up import prepare_restored
 from overfly.runtime.node.disk import SqliteDisk
 from overfly.security.tokens import initial_records
 
@@ -107,10 +107,7 @@ def restore_fleet(
         _refuse_other_fleets(left, {own})
     with _new_data_folder(data) as draft:
         since = Since(backup, left, fleet, draft)
-        ports = frozenset(
-            {*backup.manifest.ports, *ports_served({node.parent.parent.parent for node in left.nodes})}
-        )
-        folders = prepare_restored(fleet_path, draft, since.last_s, own, ports)
+        folders = prepare_restored(fleet_path, draft, since.last_s, own)
         sites = {site: folders.node(site) for site in fleet.sites}
         start = restored_on(since.later.carried().records, fleet, since.last_s)
         take_restored(restored_notice(fleet, start.records), folders.contacts, fleet)

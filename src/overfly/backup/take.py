@@ -181,7 +181,6 @@ class _Copier:
             self._after,
             snapshot.sites,
             snapshot.numbering,
-            snapshot.ports,
         )
         files.write_manifest(self._folder, manifest)
 

@@ -108,7 +108,9 @@ def up(
     tls: Tls = False,
     new_token: Annotated[
         bool,
-        typer.Option("--new-token", help="Replace the token in endpoints.json. Jobs and other tokens stay."),
+        typer.Option(
+            "--new-token", help="Replace the first token, and end its links. Jobs and other tokens stay."
+        ),
     ] = False,
     as_json: AsJson = False,
 ) -> None:

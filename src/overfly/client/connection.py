@@ -16,7 +16,7 @@ import msgspec
 from overfly.model.codec import decode_json
 from overfly.model.confirming import HEADER, MAX_QUESTIONS, QUESTION, WAITED, confirming
 from overfly.model.decoding import UNDECODABLE
-from overfly.model.endpoints import ENDPOINTS, Endpoints, held_urls
+from overfly.model.endpoints import ENDPOINTS, Endpoints, held_endpoints
 from overfly.model.errors import (
     NO_SUCH_PAGE,
     Gone,
@@ -91,6 +91,8 @@ class Connection:
         self._urls = [url.rstrip("/") for url in urls]
         self._vouching: tuple[Path, ...] = ()
         """The files of which one must be locked, and name a URL, before the token is sent there: see `Endpoints`."""
+        self._token_file: Path | None = None
+        """The file from which the token has come, and in which each start of the fleet issues another."""
         self._token, self._run = token, ""
         self._retry_for_s, self._timeout_s = retry_for_s, timeout_s
         try:
@@ -116,6 +118,7 @@ class Connection:
         urls = random.sample(others, len(others)) + first
         client = cls(urls, token or endpoints.token, ca=ca, retry_for_s=retry_for_s)
         client._vouching = (path.absolute(), Path(endpoints.original)) if endpoints.original else ()
+        client._token_file = None if token else path.absolute()
         return client
 
     def __enter__(self) -> Self:
@@ -168,7 +171,11 @@ class Connection:
                 raise
 
     def _require_held(self, url: str) -> None:
-        if self._vouching and not any(url in held_urls(path) for path in self._vouching):
+        for path in self._vouching:
+            if (endpoints := held_endpoints(path)) and url in endpoints.urls:
+                self._token = endpoints.token if path == self._token_file else self._token
+                return
+        if self._vouching:
             raise httpx.ConnectError(
                 f"{self._vouching[-1]} shows no running fleet at this URL, so nothing was sent"
             )

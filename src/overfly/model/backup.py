@@ -52,8 +52,6 @@ class Snapshot(Struct, frozen=True):
     trail: dict[str, int] = {}
     """How many entries each topic of the audit trail has had. The entries can be fetched later."""
     numbering: Numbering | None = None
-    ports: tuple[int, ...] = ()
-    """Those at which `overfly up` has served this fleet's clients. A restored fleet takes no session for them."""
 
 
 class BackupTaken(Struct, frozen=True, forbid_unknown_fields=True):

@@ -2,7 +2,7 @@
 
 Over plain HTTP nothing shows a client who listens at a URL. A fleet holds its ports only while its launcher lives, and
 a launcher that is killed leaves its file behind. So the launcher keeps that file locked, and a client sends its token
-only to a URL that a locked file names.
+only to a URL that a locked file names. For the sake of other programs, the token in the file ends with the launcher.
 """
 
 import fcntl
@@ -26,11 +26,11 @@ class Endpoints(Struct, frozen=True, omit_defaults=True):
     """With http: the path of the file that the launcher keeps locked, of which this one may be a copy."""
 
 
-def held_urls(path: Path) -> list[str]:
-    """Return the URLs in an `endpoints.json` if its launcher still has it locked, and otherwise none."""
+def held_endpoints(path: Path) -> Endpoints | None:
+    """Return what an `endpoints.json` says, if its launcher still has it locked."""
     with suppress(OSError, ValueError, *UNDECODABLE), path.open("rb") as file:
         try:
             fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
         except BlockingIOError:
-            return msgspec.json.decode(file.read(), type=Endpoints).urls
-    return []
+            return msgspec.json.decode(file.read(), type=Endpoints)
+    return None

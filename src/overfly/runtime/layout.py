@@ -1,10 +1,11 @@
 """The network addresses of a fleet's nodes, the folders of one host, and the settings that a node starts with."""
 
 import errno
+import hmac
 import ipaddress
 import random
 import socket
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from contextlib import ExitStack
 from functools import cache, cached_property, partial
 from pathlib import Path
@@ -161,8 +162,6 @@ class Deployment(Struct, frozen=True):
     """The cluster whose folders the control sites have. A fleet of `overfly up` has none."""
     session_key: bytes = b""
     """What tells a client's sessions that a run is of the same fleet. It outlasts each first token."""
-    former_ports: frozenset[int] = frozenset()
-    """The ports at which earlier runs of `overfly up` served clients, also before a restore, and this one does not."""
     endorsed: frozenset[bytes] = frozenset()
     """As in `MakerKeys`."""
     fleet_id: str = ""
@@ -191,9 +190,21 @@ class Deployment(Struct, frozen=True):
         return self.loopback_key is None
 
     @property
-    def ports_served(self) -> frozenset[int]:
-        """The ports to which clients may have sent sessions for this fleet. Those of a cluster have only TLS."""
-        return frozenset() if self.is_in_cluster else self.former_ports | self.layout.api_ports
+    def issued_token(self) -> str:
+        """The token for `endpoints.json`, which has the rights and the name of the first token.
+
+        Over plain HTTP a client sends it to whoever has the port, so it then holds only for this start.
+        """
+        return (
+            hmac.digest(self.loopback_key, self.secret, "sha256")[:24].hex()
+            if self.loopback_key
+            else self.token
+        )
+
+    @property
+    def other_fleets_ports(self) -> Container[int]:
+        """The ports that `overfly up` may have served at, in another start or before a restore, and does not now."""
+        return () if self.owner else frozenset(_PORTS) - self.layout.api_ports
 
     @property
     def secret(self) -> bytes:

@@ -88,6 +88,7 @@ class Tokens:
 
     Any call may raise `Unavailable`. A change raises `Revoked` unless the operator `by` still has a token.
     `now` is the mission clock, by which changes are dated in the audit trail.
+    `issued_token` stands in for the first token, as long as this start of the fleet lasts.
     """
 
     def __init__(
@@ -97,9 +98,11 @@ class Tokens:
         wall: Callable[[], float] = time.monotonic,
         *,
         now: Callable[[], float] = lambda: 0.0,
+        issued_token: str = "",
     ) -> None:
         self._records, self._wall, self._now = records, wall, now
         self._initial_token = initial_token.encode()
+        self._first_tokens = self._initial_token, (issued_token or initial_token).encode()
         self._table = TokenTable()
         self._count: Entry | None = None
         """The count of the audit trail's entries about tokens. It is no later than the table."""
@@ -117,7 +120,7 @@ class Tokens:
 
     async def holder(self, token: bytes, max_age_wall_s: float = FRESH_WALL_S) -> Principal | None:
         """Return whose token this is, or None if it is not valid. A holder may be `max_age_wall_s` out of date."""
-        if hmac.compare_digest(token, self._initial_token):
+        if any(hmac.compare_digest(token, first) for first in self._first_tokens):
             return FIRST_OPERATOR
         return await self.holder_by_hash(hashlib.sha256(token).digest(), max_age_wall_s) if token else None
 
@@ -128,8 +131,9 @@ class Tokens:
 
     async def hash_of(self, mark: str) -> bytes | None:
         """Return the SHA-256 of the token that has this mark. That token may have been revoked by now."""
-        if (first := hashlib.sha256(self._initial_token).digest()).hex()[:MARK_DIGITS] == mark:
-            return first
+        for first in self._first_tokens:
+            if (digest := hashlib.sha256(first).digest()).hex()[:MARK_DIGITS] == mark:
+                return digest
         if mark not in self._table.by_mark:
             await self._read(0.0)
         return token.digest if (token := self._table.by_mark.get(mark)) else None

@@ -17,7 +17,7 @@ import shutil
 import statistics
 import sys
 import time
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -87,14 +87,8 @@ class _State(codec.Extensible, frozen=True):
     restored_s: float | None = None
     endorsed: frozenset[bytes] = frozenset()
     session_key: bytes = b""
-    former_ports: frozenset[int] = frozenset()
     stated_s: float = 0
     """As in `FileDescription`."""
-
-
-class _Ports(msgspec.Struct, frozen=True):
-    layout: Layout
-    former_ports: frozenset[int] = frozenset()
 
 
 def up(
@@ -144,7 +138,6 @@ def up(
             deployment = replace(
                 deployment,
                 session_key=session_key,
-                former_ports=(state.former_ports | state.layout.api_ports) - deployment.layout.api_ports,
                 endorsed=endorsed,
                 fleet_id=fleet_id,
                 restored_s=state.restored_s,
@@ -203,19 +196,7 @@ def change_at_next_start(
     )
 
 
-def ports_served(folders: Iterable[Path]) -> set[int]:
-    """Return the ports at which `overfly up` has served clients from any of these folders, which may be damaged."""
-    ports = set[int]()
-    for data in folders:
-        with suppress(OSError, *UNDECODABLE):
-            state = msgspec.json.decode((data / STATE).read_bytes(), type=_Ports)
-            ports |= state.former_ports | state.layout.api_ports
-    return ports
-
-
-def prepare_restored(
-    fleet_path: Path, data: Path, from_s: float, fleet_id: str, former_ports: frozenset[int] = frozenset()
-) -> Folders:
+def prepare_restored(fleet_path: Path, data: Path, from_s: float, fleet_id: str) -> Folders:
     """Set up the empty folder `data` as if `overfly up` had stopped there at mission time `from_s`.
 
     The fleet gets a new token. The caller fills in the nodes' disks, in the folders that are returned.
@@ -227,7 +208,7 @@ def prepare_restored(
             lay_out_locally(fleet, held), new_token(), describe_world(fleet), None, fleet_id, time.time()
         )
     write_with_spare(data / _RESUME, repr(from_s).encode())
-    write_with_spare(data / STATE, msgspec.json.encode(replace(state, former_ports=former_ports)))
+    write_with_spare(data / STATE, msgspec.json.encode(state))
     mark_format(data)
     _folders(data).work.mkdir()
     return _folders(data)
@@ -292,7 +273,9 @@ async def _stay_up(
 def publish_endpoints(deployment: Deployment, folder: Path, held: ExitStack) -> Endpoints:
     """Write `endpoints.json`, and keep it locked until `held` closes. It is deleted before the ports are given up."""
     path, ca = folder / ENDPOINTS, str(deployment.authority) if deployment.authority else None
-    endpoints = Endpoints(list(deployment.urls().values()), deployment.token, ca, None if ca else str(path))
+    endpoints = Endpoints(
+        list(deployment.urls().values()), deployment.issued_token, ca, None if ca else str(path)
+    )
     write_durably(path, msgspec.json.encode(endpoints) + b"\n")
     held.callback(path.unlink, missing_ok=True)
     fcntl.flock(held.enter_context(path.open("r+b")), fcntl.LOCK_EX)
@@ -309,7 +292,6 @@ def _save_state(data: Path, deployment: Deployment, file: FileDescription, old: 
         deployment.restored_s,
         deployment.endorsed,
         deployment.session_key,
-        deployment.former_ports,
         file.stated_s,
     )
     write_with_spare(data / STATE, msgspec.json.encode(replace(old or state, **codec.known_fields(state))))

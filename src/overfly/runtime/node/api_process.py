@@ -99,7 +99,10 @@ async def run_api_process(
         behind, Deliveries(records, partial(read_data, folder)), partial(_now_s, deployment)
     )
     behind = with_acceptance(behind, member.loss, member.accept_loss, member.refusal)
-    tokens, now = Tokens(records, deployment.token), partial(_now_s, deployment)
+    tokens, now = (
+        Tokens(records, deployment.token, issued_token=deployment.issued_token),
+        partial(_now_s, deployment),
+    )
     # A fleet with TLS takes sessions too, since a proxy may offer it to clients over plain HTTP.
     run = name_of_run(deployment.session_key, deployment.loopback_key or deployment.secret)
     front = make_front(
@@ -111,7 +114,7 @@ async def run_api_process(
         member.tell_witness,
         now,
         run=run,
-        former_ports=deployment.former_ports,
+        other_fleets_ports=deployment.other_fleets_ports,
     )
     front = naming_awaited(front, member.awaited_sites)
     front = explaining_loss(front, member.why_lost)

@@ -242,7 +242,7 @@ class NodeProcess:
     ) -> None:
         tokens = Tokens(host.records, self._deployment.token, now=host.now)
         routes = operator_routes(core, self._contacts, metrics)
-        backups = backup_routes(core, self._deployment.fleet_id, self._deployment.ports_served)
+        backups = backup_routes(core, self._deployment.fleet_id)
         api = make_api(core.service, tokens, backups, *routes)
         self._api = await answer_relayed(with_right_clock(api, core.membership), relay, host.crash)
 

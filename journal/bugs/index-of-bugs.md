@@ -400,6 +400,8 @@
 | [a change of leader at ten times](change-of-leader-at-ten-times.md) | four leaders in a row were deposed by their backlog |
 | [a collected term](a-collected-term-crashed-its-site.md) | freeing it crashed its site |
 | [the first token went to strangers](first-token-sent-to-strangers.md) | anybody could take a down site's port |
+| [the token of `endpoints.json` outlived its port](the-first-token-outlived-its-port.md) | |
+| [handshakes went to callers who were about to give up](handshakes-went-to-those-who-had-given-up.md) | |
 | [bursts](bursts.md) | 150 orders at once deposed the leader |
 | [a ping lost its batch](a-ping-lost-its-batch.md) | a slow shard skipped replies, and their jobs never ended |
 | [a shard that stays behind](a-shard-that-stays-behind.md) | repeated submissions kept it from catching up |

@@ -69,6 +69,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [a satellite's processor time](what-a-satellite-costs.md), [its memory](a-satellites-memory.md), [fewer telecommands](fewer-telecommands.md) | where they go, and what was saved |
 | [guards](guards.md) | how much slack plans need for real processes |
 | [imaging](imaging.md) | real pixels, the same on every machine; coasts, clipping and resolution |
+| [one baseline](one-baseline.md) | `change` without a memory in orbit, what is new, and stated cloud |
 | [change](change.md) | a difference of NDVI, and the heuristics that it replaced |
 | [cloud mask](cloud-mask.md) | what four bands can tell, on real labelled scenes |
 | **On the ground** | |

@@ -167,7 +167,7 @@ def test_a_client_can_look_back_to_a_job_that_has_expired() -> None:
         service.history = lambda *given, **named: spawn(history(*given, **named))
         with Client([url], "secret") as client:
             terms = await asyncio.to_thread(client.since, "k")
-        assert terms.earlier == ((51, 4, 3600),)
+        assert terms.baseline_s == 3600
 
     with_api(scenario)
 

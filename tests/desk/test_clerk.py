@@ -220,7 +220,7 @@ async def test_an_owner_without_a_token_gets_no_job_and_no_message() -> None:
 
 
 @played
-async def test_a_change_looks_back_to_the_last_product_across_a_period_that_was_paused() -> None:
+async def test_a_change_keeps_its_baseline_across_a_period_that_was_paused() -> None:
     world = World()
     await place_standing(world, "FREQ=HOURLY;INTERVAL=4;COUNT=4", "change")
     for hours, status in ((6, "paused"), (4, "active")):
@@ -231,8 +231,9 @@ async def test_a_change_looks_back_to_the_last_product_across_a_period_that_was_
     assert (
         "paused" in str(periods(world)[2].reason) and world.books.all(StandingOrder)[0].status == "finished"
     )
-    captured_s = [world.latest[key].job.start_s for key in world.admitted]
-    assert [job.steps[0].baseline_s for job in world.admitted.values()] == [None, *captured_s[:2]]
+    assert [(it.steps[0].baseline_s, it.steps[0].before_baseline) for it in world.admitted.values()] == [
+        (0, True)
+    ] * 3
 
 
 @played
@@ -332,7 +333,7 @@ async def test_a_standing_change_keeps_its_last_look_however_many_orders_end(
         await world.play(2.5 * HOUR_S)
         await place(world, f"other-{number}", 1)
     first, second = (job for key, job in world.admitted.items() if key.startswith("watch"))
-    assert second.steps[0].baseline_s == world.latest[first.key].job.start_s
+    assert second.steps[0].baseline_s == first.steps[0].baseline_s == 0
     assert not periods(world), "a finished standing order needs none"
 
 

@@ -24,7 +24,7 @@ from tests.desk.world import EPOCH, World
 WATCH = "/v1/standing-orders/watch"
 
 
-async def ask(world: World, method: str, path: str, **body: Any) -> None:
+async def ask(world: World, method: str, path: str, **body: Any) -> httpx.Response:
     """Make a call as ada, at a desk that is no clerk."""
     app = make_app(world.desk("d", world.books))
 
@@ -32,7 +32,7 @@ async def ask(world: World, method: str, path: str, **body: Any) -> None:
         await app({**scope, "holder": world.holders[0], IS_WAITING: always_waiting}, receive, send)
 
     async with httpx.AsyncClient(transport=httpx.ASGITransport(as_ada), base_url="http://desk") as client:
-        (await client.request(method, path, json=body)).raise_for_status()
+        return (await client.request(method, path, json=body)).raise_for_status()
 
 
 async def edit_webhook(world: World, *about: str, url: str = "http://receiver/") -> None:
@@ -147,57 +147,6 @@ async def test_a_standing_corridor_keeps_its_width_when_its_line_is_edited() -> 
     world.stop(*"abc")
     await place_standing(world, "FREQ=DAILY")
     assert await area_km2_after(width_km=60) == await area_km2_after() > await area_km2_after(width_km=None)
-
-
-@played
-async def test_a_standing_change_keeps_its_looks_through_an_edit_of_its_area() -> None:
-    world = World()
-    await place_standing(world, "FREQ=HOURLY;INTERVAL=4;COUNT=3", "change")
-    await world.play(2 * HOUR_S)
-    await ask(world, "PATCH", WATCH, area=[-0.05, -0.05, 0.04, 0.05])
-    await world.play(10 * HOUR_S)
-    first, second, third = world.admitted.values()
-    assert first.steps[0].earlier.looks == ()
-    times_s = [world.latest[job.key].job.start_s for job in (first, second)]
-    assert [job.steps[0].baseline_s for job in (second, third)] == times_s
-    assert [time_s for *_, time_s in third.steps[0].earlier.looks] == times_s
-
-
-async def forgotten_looks(area: object, between: object) -> set[tuple[float, float]]:
-    """Return the tiles of a first period that the third does not look back to, when the second has another area."""
-    world = World()
-    order = {"key": "watch", "recipe": "change", "schedule": "FREQ=HOURLY;INTERVAL=4;COUNT=3"}
-    await ask(world, "POST", "/v1/standing-orders", **order, area=area, starts=EPOCH.isoformat())
-    await world.play(2 * HOUR_S)
-    for edited in (between, area):
-        await ask(world, "PATCH", WATCH, area=edited)
-        await world.play(4 * HOUR_S)
-    assert len({part.bbox for period in periods(world) for part in period.parts}) == 1
-    first, _, third = ([step for step in job.steps if step.earlier] for job in world.admitted.values())
-    known = {(lat, lon) for step in third for lat, lon, _ in step.earlier.looks}
-    return {(step.lat, step.lon) for step in first} - known
-
-
-def polygon(*ring: tuple[float, float]) -> dict[str, object]:
-    return {"type": "Polygon", "coordinates": [[*ring, ring[0]]]}
-
-
-WITHOUT_A_CORNER = (0, 0), (0.5, 0), (0.5, 0.5), (0.4375, 0.5), (0.4375, 0.0625), (0, 0.0625)
-
-
-@played
-async def test_a_standing_change_keeps_its_looks_at_a_corner_that_is_cut_out_and_put_back() -> None:
-    assert await forgotten_looks([0, 0, 0.5, 0.5], polygon(*WITHOUT_A_CORNER)) == set()
-
-
-@pytest.mark.parametrize("is_triggered", [True, False])
-@played
-async def test_a_standing_change_keeps_its_looks_through_a_period_of_its_mirror_image(
-    is_triggered: bool,
-) -> None:
-    mirrored = [(0.5 - lon, lat if is_triggered or lat != 0.0625 else 0.07) for lon, lat in WITHOUT_A_CORNER]
-    forgotten = await forgotten_looks(polygon(*WITHOUT_A_CORNER), polygon(*mirrored))
-    assert not forgotten
 
 
 @played

@@ -48,6 +48,7 @@ class World:
         self.holders = [Principal("ada", "analyst"), Principal("bob", "analyst")]
         self.latest: dict[str, Change] = {}
         self.admitted: dict[str, Job] = {}
+        self.products: dict[str, bytes] = {}
         self.refusal_of: Callable[[Job], ErrorBody | None] = lambda _: None
         self.ends = ["delivered"]
         self.posts = Counter[tuple[str, str, bytes]]()
@@ -225,6 +226,9 @@ class World:
             for step in job.steps
         )
         return JobHistory(record, job, (), tasks, ())
+
+    async def product(self, key: str) -> bytes | None:
+        return await self.call(lambda: self.products.get(key))
 
     async def post(self, hook: Webhook, its_id: str, body: bytes) -> Trouble | None:
         self._tries += 1

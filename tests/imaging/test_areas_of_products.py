@@ -74,7 +74,7 @@ def test_the_ground_beside_a_diagonal_line_takes_no_bytes(recipe, tmp_path):
     (tmp_path / "line.tif").write_bytes(product)
     assert cog_validate(tmp_path / "line.tif", strict=True, quiet=True) == (True, [], [])
     with rasterio.open(tmp_path / "line.tif") as file:
-        assert len(product) < 2 * size_mb * 1e6 / 3000 < file.width * file.height * 4
+        assert len(product) / file.count < 2 * size_mb * 1e6 / 3000 / 4 < file.width * file.height
         on_line, beside_it = file.sample([(3.75, 45.5), (3.1, 45.9)])
         assert on_line.all() and not beside_it.any()
 
@@ -141,6 +141,7 @@ def test_admission_allows_for_a_products_tiles_and_overviews(real_mb):
 
 
 @pytest.mark.parametrize("name", SHAPES)
-def test_admission_allows_for_a_product_of_any_shape(name):
-    product, size_mb = product_of(SHAPES[name])
-    assert len(product) <= product_bytes(FLEET.settings, size_mb)
+@pytest.mark.parametrize("recipe", ["mosaic", "change"])
+def test_admission_allows_for_a_product_of_any_shape(name, recipe):
+    product, size_mb = product_of(SHAPES[name], recipe)
+    assert len(product) <= product_bytes(FLEET.settings, size_mb, recipe)

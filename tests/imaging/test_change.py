@@ -1,4 +1,4 @@
-"""`change` marks all lasting change once, and nothing else, whatever the resolution, the view and the weather."""
+"""`change` marks all change and nothing else, and a series marks it as new once, whatever the view and the weather."""
 
 import random
 from pathlib import Path
@@ -12,21 +12,21 @@ from msgspec.structs import replace
 from rasterio.transform import Affine
 
 from overfly.audit.products import shot_of
-from overfly.desk.last_looks import job_in_series
 from overfly.imaging import clipping
 from overfly.imaging.encoding import decode
+from overfly.imaging.grid import Grid
 from overfly.imaging.imager import Imager
-from overfly.imaging.product import captures_in
+from overfly.imaging.new_change import NewChange
+from overfly.imaging.product import describe
 from overfly.imaging.raster import Raster, Shot
 from overfly.imaging.vegetation import summed
 from overfly.imaging.windows import centres
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import load_fleet
-from overfly.model.history import JobHistory, PlacedStep
-from overfly.model.job import CAPTURE, Delivery, JobRecord
+from overfly.model.job import CAPTURE, Job
 from overfly.model.job_format import job_to_json, output_sizes_mb, parse_job
 from overfly.orders.areas import Tile, tiles_of
-from overfly.orders.recipes import Look, Terms, job_over
+from overfly.orders.recipes import Terms, job_over
 from tests.fleets import EXAMPLES
 from tests.imaging.test_imagery import CLOUD, DAY_S, FELLED, FOREST, gains_among_specks, state
 
@@ -34,19 +34,29 @@ NOON_S = 11 * 3600
 GROUND = 9.9, 0.9, 10.4, 1.3
 SIDE = 400
 DARK_FOREST = 300, 500, 250, 2400
+PALE = 900, 1100, 900, 2800
+"""Dark forest has this colour under thin haze."""
+GAP = 0, 0, 0, 0
 PLACE = Affine((GROUND[2] - GROUND[0]) / SIDE, 0, GROUND[0], 0, (GROUND[1] - GROUND[3]) / SIDE, GROUND[3])
 
 
-def fleet_with(folder: Path, weather: str = "", **scenes: np.ndarray) -> Fleet:
-    """Each scene covers `GROUND`, and is named by its date, as in `on_2026_06_01`. The epoch is 2027-01-04."""
+def fleet_with(folder: Path, weather: str = "", keys: str = "", **scenes: np.ndarray) -> Fleet:
+    """Each scene covers `GROUND`, and is named by its date, as in `on_2026_06_01`. The epoch is 2027-01-04.
+
+    `keys` go under `[[overfly.scene]]`.
+    """
     text = (EXAMPLES / "kestrel.toml").read_text() + (weather and f"\n[weather]\n{weather}\n")
     (folder / "scenes").mkdir()
     for name, planes in scenes.items():
         path, place = folder / "scenes" / f"{name.replace('_', '-')}.tif", PLACE
-        with rasterio.open(path, "w", "GTiff", SIDE, SIDE, 4, "EPSG:4326", place, "uint16", 0) as file:
+        with rasterio.open(
+            path, "w", "GTiff", SIDE, SIDE, len(planes), "EPSG:4326", place, "uint16", 0
+        ) as file:
             file.write(planes.round().astype("uint16"))
             state(file)
-    (folder / "fleet.toml").write_text(text + '\n[overfly]\nimagery = "scenes"\n' * bool(scenes))
+    (folder / "fleet.toml").write_text(
+        text + f'\n[overfly]\nimagery = "scenes"\n[[overfly.scene]]\n{keys}\n' * bool(scenes)
+    )
     return load_fleet(folder / "fleet.toml")
 
 
@@ -67,14 +77,34 @@ def box(west: float, south: float, east: float, north: float) -> list[Tile]:
     return tiles_of({"type": "Polygon", "coordinates": [ring]})
 
 
-def _latest(series: list[JobHistory], tiles: list[Tile]) -> list[JobHistory]:
-    """Return the periods back to the last of the same area, as the order desk does."""
-    same = (
-        number
-        for number, it in enumerate(series)
-        if [Tile(step.lat, step.lon, step.outline) for step in it.job.steps] == tiles
-    )
-    return series[max(same, default=0) :]
+Series = list[tuple[Terms, bytes]]
+"""The terms and the product of each period of a standing order so far."""
+
+
+def product_of(fleet: Fleet, job: Job, time_s: float, draw: random.Random, steepest_deg: float = 45) -> bytes:
+    """Return a job's product, with each tile seen from its own angle."""
+    job = parse_job(job_to_json(job), fleet)
+    imager, sizes_mb, outputs = Imager(fleet), output_sizes_mb(job, fleet), {}
+    for step in job.steps[:-1]:
+        if step.op == CAPTURE:
+            angles = {"off_nadir_deg": draw.uniform(0, steepest_deg), "azimuth_deg": draw.uniform(0, 360)}
+            shot, time_s = shot_of(SimpleNamespace(node="a-000", start=time_s, **angles), step), time_s + 20
+            outputs[step.id] = imager.capture(shot, sizes_mb[step.id], product=False)
+        else:
+            inputs = [outputs[name] for name in step.inputs]
+            outputs[step.id] = imager.compute(
+                step.op, inputs, sizes_mb[step.id], product=step.id == job.product
+            )
+    return outputs[job.product]
+
+
+def opened(product: bytes) -> Raster:
+    """Return a product as GDAL reads it."""
+    with rasterio.MemoryFile(product) as memory, memory.open() as file:
+        bands, place = file.read(), file.transform
+    grid = Grid(*bands.shape[:0:-1], place.c, place.f, place.a, place.e)
+    pixels, quality = np.ascontiguousarray(np.moveaxis(bands[:4], 0, 2)), bands[4] if len(bands) > 4 else None
+    return Raster(pixels, grid, grid.bounds, shots=describe(product).shots, quality=quality)
 
 
 def ordered(
@@ -83,32 +113,24 @@ def ordered(
     terms: Terms,
     time_s: float,
     draw: random.Random,
-    series: list[JobHistory] | None = None,
+    series: Series | None = None,
     steepest_deg: float = 45,
-    late_s: float = 0,
-    recipe: str = "change",
-) -> tuple[Raster, list[Look]]:
-    """Return the result of the recipe, with each tile seen from its own angle, and the looks that it took."""
-    job = (
-        job_over(tiles, recipe, terms) if not series else job_in_series(tiles, terms, _latest(series, tiles))
-    )
-    job = parse_job(job_to_json(job), fleet)
-    imager, sizes_mb, outputs, looks = Imager(fleet), output_sizes_mb(job, fleet), {}, []
-    for step in job.steps[:-1]:
-        if step.op == CAPTURE:
-            looks.append(Look(step.lat, step.lon, time_s + 20 * len(looks)))
-            angles = {"off_nadir_deg": draw.uniform(0, steepest_deg), "azimuth_deg": draw.uniform(0, 360)}
-            shot = shot_of(SimpleNamespace(node="a-000", start=looks[-1].time_s + late_s, **angles), step)
-            outputs[step.id] = imager.capture(shot, sizes_mb[step.id], product=False)
-        else:
-            inputs = [outputs[name] for name in step.inputs]
-            outputs[step.id] = imager.compute(step.op, inputs, sizes_mb[step.id], product=False)
-    if series is not None:
-        record = JobRecord("k", "delivered", "", "routine", 0, 0, 0, delivery=Delivery(recipe, {}, "", 1))
-        tasks = (PlacedStep(f"cap{n}", 0, CAPTURE, "a", it.time_s, 0, 1, None) for n, it in enumerate(looks))
-        captures = captures_in(imager.compute(recipe, inputs, sizes_mb[recipe], product=True))
-        series.append(JobHistory(record, job, (), tuple(tasks), (), captures).thinned())
-    return decode(outputs[recipe]), looks
+) -> Raster:
+    """Return the product of a `change`, or in a `series` what is new in it."""
+    if series is not None and terms.baseline_s is None:
+        terms = replace(terms, baseline_s=series[0][0].baseline_s if series else time_s, before_baseline=True)
+    product = product_of(fleet, job_over(tiles, "change", terms), time_s, draw, steepest_deg)
+    if series is None:
+        return opened(product)
+    new = NewChange(product)
+    for number, (_, earlier) in reversed(list(enumerate(series))):
+        new.look_back_to(str(number), earlier)
+    series.append((terms, product))
+    return opened(new.as_cog(fleet.epoch))
+
+
+def all_over(colour: tuple[int, ...]) -> np.ndarray:
+    return coloured(np.ones((SIDE, SIDE), bool), colour)
 
 
 def marks(result: Raster) -> np.ndarray:
@@ -144,7 +166,7 @@ def test_unchanged_ground_is_never_marked_at_any_resolution(tmp_path: Path, seed
     shown = 0
     for time_s in (NOON_S + day * DAY_S for day in range(12) if shown < 2000):
         terms = Terms(tile_mb=tile_mb, baseline_s=None if fleet.scenes else time_s)
-        result, _ = ordered(fleet, tiles, terms, time_s, draw)
+        result = ordered(fleet, tiles, terms, time_s, draw)
         assert not marks(result).any()
         shown += result.has_data.sum()
     assert shown >= 2000
@@ -163,10 +185,9 @@ def test_a_lasting_change_is_marked_once_by_the_first_period_that_sees_it(tmp_pa
     )
     tiles, tile_mb = box(10, 1, 10 + draw.uniform(0.1, 0.3), 1.15), 10 ** draw.uniform(3, 4.7)
     nights = {draw.randrange(10), draw.randrange(10), day if seed % 3 == 2 else None}
-    looks, results = list[Look](), []
+    series, results = Series(), []
     for time_s in (NOON_S + DAY_S * (n + 0.5 * (n in nights)) for n in range(10)):
-        result, new = ordered(fleet, tiles, Terms(tile_mb=tile_mb, earlier=tuple(looks)), time_s, draw)
-        looks += new
+        result = ordered(fleet, tiles, Terms(tile_mb=tile_mb), time_s, draw, series)
         assert not (marks(result) & within(~is_felled, result, 3)).any()
         results += [result] if time_s > day * DAY_S else []
     inside = within(is_felled, results[0], 2)
@@ -225,7 +246,7 @@ def any_area(draw: random.Random) -> list[Tile]:
 def test_a_lasting_change_is_marked_once_through_edits_steep_views_and_late_captures(
     tmp_path: Path, seed: int
 ) -> None:
-    draw, series, results = random.Random(seed), list[JobHistory](), []
+    draw, series, results = random.Random(seed), Series(), []
     sky = ("", patches(seed, 20, 0.2)) if seed % 2 else (f"dark = true\nseed = {seed}", None)
     fleet = felled_fleet(tmp_path, *sky)
     for day in range(7):
@@ -234,24 +255,22 @@ def test_a_lasting_change_is_marked_once_through_edits_steep_views_and_late_capt
         if not day or draw.random() < 0.4:
             terms = Terms(tile_mb=10 ** draw.uniform(3, 5))
         time_s, late_s = NOON_S + DAY_S * (day + (draw.random() < 0.1) / 2), draw.choice([0, 50, 300])
-        results.append(ordered(fleet, tiles, terms, time_s, draw, series, 60, late_s)[0])
+        results.append(ordered(fleet, tiles, terms, time_s + late_s, draw, series, 60))
     assert any(marks(result).any() for result in results)
     assert wrong_pixels(results) == (0, 0)
 
 
 def test_tiles_that_are_added_later_have_the_orders_first_baseline_however_far_off(tmp_path: Path) -> None:
-    fleet, draw, series = felled_fleet(tmp_path), random.Random(0), list[JobHistory]()
+    fleet, draw, series = felled_fleet(tmp_path), random.Random(0), Series()
     areas = box(9.93, 1, 9.96, 1.1), box(9.93, 1, 10.38, 1.1)
     results = [
-        ordered(fleet, it, Terms(), NOON_S + 3 * n * DAY_S, draw, series)[0] for n, it in enumerate(areas)
+        ordered(fleet, it, Terms(), NOON_S + 3 * n * DAY_S, draw, series) for n, it in enumerate(areas)
     ]
     assert marks(results[1]).any() and wrong_pixels(results) == (0, 0)
 
 
 @pytest.mark.parametrize("is_standing", [True, False])
-def test_a_change_since_a_product_marks_nothing_from_before_it_beyond_its_tile(
-    tmp_path: Path, is_standing: bool
-) -> None:
+def test_a_change_marks_nothing_from_before_its_baseline(tmp_path: Path, is_standing: bool) -> None:
     cloud = np.zeros((SIDE, SIDE), bool)
     cloud[:250, 200:] = True
     forest, felled, cloudy = (
@@ -260,35 +279,21 @@ def test_a_change_since_a_product_marks_nothing_from_before_it_beyond_its_tile(
         coloured(cloud, CLOUD, FELLED),
     )
     scenes = {"on_2027_01_03": felled, "on_2027_01_05": cloudy, "on_2027_01_06": felled}
-    fleet, draw, made = (
-        fleet_with(tmp_path, on_2026_06_01=forest, **scenes),
-        random.Random(0),
-        list[JobHistory](),
-    )
-    ordered(fleet, box(10, 1, 10.04, 1.1), Terms(), NOON_S, draw, made)
-    terms, series = Terms().since(made), list[JobHistory]()
+    fleet, draw = fleet_with(tmp_path, on_2026_06_01=forest, **scenes), random.Random(0)
+    terms, series = Terms(baseline_s=NOON_S), Series() if is_standing else None
     for day in (1, 3):
-        result, _ = ordered(fleet, box(10, 1, 10.17, 1.1), terms, NOON_S + day * DAY_S, draw, series)
+        result = ordered(fleet, box(10, 1, 10.17, 1.1), terms, NOON_S + day * DAY_S, draw, series)
         assert result.has_data.all() == (day == 3) and not marks(result).any()
-        if not is_standing:
-            terms = Terms().since([series.pop()])
 
 
-@pytest.mark.parametrize(("tile_mb", "in_series"), [(3000, True), (30_000, True), (3000, False)])
-def test_a_change_beside_a_scenes_own_cloud_is_marked_once(
-    tmp_path: Path, tile_mb: float, in_series: bool
-) -> None:
+@pytest.mark.parametrize("tile_mb", [3000, 30_000])
+def test_a_change_beside_a_scenes_own_cloud_is_marked_once(tmp_path: Path, tile_mb: float) -> None:
     draw, is_felled = random.Random(0), patches(0, 40, 0.5)
     forest, felled = coloured(is_felled, FOREST), coloured(is_felled, FELLED)
     cloudy = coloured(patches(9, 20, 0.3), CLOUD, felled)
     fleet = fleet_with(tmp_path, on_2026_06_01=forest, on_2027_01_03=cloudy, on_2027_01_06=felled)
-    tiles, looks, results = box(10, 1, 10.25, 1.15), list[Look](), []
-    series = list[JobHistory]() if in_series else None
-    for day in range(4):
-        terms = Terms(tile_mb=tile_mb, earlier=tuple(looks))
-        result, new = ordered(fleet, tiles, terms, NOON_S + day * DAY_S, draw, series)
-        looks += new
-        results.append(result)
+    tiles, series, terms = box(10, 1, 10.25, 1.15), Series(), Terms(tile_mb=tile_mb)
+    results = [ordered(fleet, tiles, terms, NOON_S + day * DAY_S, draw, series) for day in range(4)]
     assert set(sum(map(marks, results))[within(is_felled, results[0], 2)]) == {1}
 
 
@@ -303,25 +308,17 @@ def test_ground_that_a_standing_order_gains_is_compared_with_its_first_baseline(
     )
     ordered(fleet, box(10.05, 1.05, 10.1, 1.1), Terms(), NOON_S, draw, series)
     grown, again = (
-        ordered(fleet, box(9.97, 1, 10.36, 1.15), Terms(), NOON_S + day * DAY_S, draw, series)[0]
+        ordered(fleet, box(9.97, 1, 10.36, 1.15), Terms(), NOON_S + day * DAY_S, draw, series)
         for day in (1, 2)
     )
     assert marks(grown)[within(~old, grown, 2)].all() and not marks(again).any()
     assert set(marks(grown)[within(old, grown, 2)]) == {False}
 
 
-def test_what_no_look_has_seen_has_no_data_once_older_looks_may_be_missing(tmp_path: Path) -> None:
-    fleet, [tile] = fleet_with(tmp_path, "dark = true"), box(10, 1, 10.1, 1.1)
-    for nights, is_known in ((63, True), (70, False)):
-        terms = Terms(earlier=tuple(Look(tile.lat, tile.lon, n * DAY_S) for n in range(nights)))
-        result, _ = ordered(fleet, [tile], terms, 70 * DAY_S + NOON_S, random.Random(0))
-        assert result.has_data.any() == is_known
-
-
 def test_rounding_marks_nothing_on_a_dark_lake(tmp_path: Path) -> None:
     lake = np.multiply.outer((1, 1.6, 1.4, 1.1), np.tile(np.linspace(30, 120, SIDE), (SIDE, 1)))
     fleet = fleet_with(tmp_path, on_2026_05_01=lake, on_2026_06_01=1.2 * lake)
-    result, _ = ordered(fleet, box(10, 1, 10.15, 1.15), Terms(), NOON_S, random.Random(0))
+    result = ordered(fleet, box(10, 1, 10.15, 1.15), Terms(), NOON_S, random.Random(0))
     assert result.has_data.any() and not marks(result).any()
 
 
@@ -330,7 +327,7 @@ def test_a_felling_of_one_or_two_pixels_is_marked_and_no_hole(tmp_path: Path) ->
     fleet = fleet_with(
         tmp_path, on_2026_05_01=coloured(is_felled, FOREST), on_2026_06_01=coloured(is_felled, FELLED)
     )
-    result, _ = ordered(fleet, [Tile(1.1, 10.1)], Terms(), NOON_S, random.Random(0))
+    result = ordered(fleet, [Tile(1.1, 10.1)], Terms(), NOON_S, random.Random(0))
     assert result.has_data.all() and marks(result)[within(is_felled, result, 0)].all()
 
 
@@ -364,15 +361,20 @@ def test_a_loss_shows_among_roofs_that_no_other_scene_has(tmp_path: Path) -> Non
 
 
 @pytest.mark.parametrize("tile_mb", [3000, 10_000])
-@pytest.mark.parametrize("felled_share", [0, 0.5])
+@pytest.mark.parametrize(
+    ("felled_share", "keys"), [(0, "cloud = { band = 5 }"), (0.5, "cloud = { band = 5 }"), (0.5, "")]
+)
 def test_small_clouds_with_hazy_edges_mark_no_unchanged_ground(
-    tmp_path: Path, felled_share: float, tile_mb: float
+    tmp_path: Path, felled_share: float, keys: str, tile_mb: float
 ) -> None:
     ground, cores = coloured(patches(2, 2, felled_share), FELLED), patches(1, 1, 0.03)
     opacity = np.minimum(cores + 0.1 * summed(cores, (1, 1)) + 0.04 * summed(cores, (2, 2)), 1)
     cloudy = ground + (np.reshape(CLOUD, (4, 1, 1)) - ground) * opacity
-    fleet = fleet_with(tmp_path, on_2026_05_01=cloudy, on_2026_06_01=ground)
-    result, _ = ordered(fleet, box(10, 1, 10.15, 1.15), Terms(tile_mb=tile_mb), NOON_S, random.Random(0))
+    cloudy, ground = (
+        np.concatenate([it, mask[None]]) for it, mask in ((cloudy, opacity > 0), (ground, 0 * cores))
+    )
+    fleet = fleet_with(tmp_path, keys=keys, on_2026_05_01=cloudy, on_2026_06_01=ground)
+    result = ordered(fleet, box(10, 1, 10.15, 1.15), Terms(tile_mb=tile_mb), NOON_S, random.Random(0))
     assert result.has_data.any() and marks(result).sum() == 0
 
 
@@ -387,34 +389,11 @@ def test_a_felling_of_one_or_two_pixels_is_no_hole_between_two_captures_of_one_j
 def test_ground_that_is_gained_within_the_box_of_the_old_area_is_new_too(tmp_path: Path) -> None:
     forest, felled = (coloured(np.ones((SIDE, SIDE), bool), colour) for colour in (FOREST, FELLED))
     fleet = fleet_with(tmp_path, on_2026_05_01=forest, on_2026_06_01=felled)
-    draw, series = random.Random(0), list[JobHistory]()
+    draw, series = random.Random(0), Series()
     half = tiles_of({"type": "Polygon", "coordinates": [[[10, 1], [10.1, 1], [10, 1.1], [10, 1]]]})
     ordered(fleet, half, Terms(), NOON_S, draw, series)
-    whole, _ = ordered(fleet, box(10, 1, 10.1, 1.1), Terms(), NOON_S + DAY_S, draw, series)
+    whole = ordered(fleet, box(10, 1, 10.1, 1.1), Terms(), NOON_S + DAY_S, draw, series)
     assert marks(whole).mean() > 0.4
-
-
-@pytest.mark.parametrize("is_triggered", [True, False])
-def test_thin_haze_in_the_earlier_scene_marks_no_unchanged_forest(tmp_path: Path, is_triggered: bool) -> None:
-    haze = tuple(np.average([FOREST, CLOUD], axis=0, weights=(9, 1) if is_triggered else (7, 3)))
-    where = patches(0, 20, 0.1)
-    fleet = fleet_with(tmp_path, on_2026_05_01=coloured(where, haze), on_2026_06_01=coloured(where, FOREST))
-    result, _ = ordered(fleet, box(10, 1, 10.15, 1.15), Terms(), NOON_S, random.Random(0))
-    assert result.has_data.any()
-    assert not marks(result).any()
-
-
-@pytest.mark.parametrize("is_earlier", [True, False])
-@pytest.mark.parametrize("ground", [FOREST, (250, 500, 250, 3500), (900, 900, 600, 2500)])
-def test_haze_of_any_thickness_on_either_side_marks_no_unchanged_ground(
-    tmp_path: Path, ground: tuple[int, ...], is_earlier: bool
-) -> None:
-    clear, cloud = (coloured(np.ones((SIDE, SIDE), bool), colour) for colour in (ground, CLOUD))
-    hazy = clear + (cloud - clear) * np.interp(np.arange(SIDE), (90, 200), (0, 0.4))
-    first, second = (hazy, clear) if is_earlier else (clear, hazy)
-    fleet = fleet_with(tmp_path, on_2026_05_01=first, on_2026_06_01=second)
-    result, _ = ordered(fleet, box(10, 1, 10.15, 1.15), Terms(), NOON_S, random.Random(0))
-    assert result.has_data.any() and not marks(result).any()
 
 
 @pytest.mark.parametrize("opacities", [(0.1, 0), (0, 0.08)])
@@ -424,15 +403,15 @@ def test_thin_haze_hides_no_felling(tmp_path: Path, opacities: tuple[float, floa
         for colour, it in zip((FOREST, FELLED), opacities, strict=True)
     )
     fleet = fleet_with(tmp_path, on_2026_05_01=first, on_2026_06_01=second)
-    assert marks(ordered(fleet, box(10, 1, 10.15, 1.15), Terms(), NOON_S, random.Random(0))[0]).all()
+    assert marks(ordered(fleet, box(10, 1, 10.15, 1.15), Terms(), NOON_S, random.Random(0))).all()
 
 
 def two_periods(folder: Path, before: tuple[int, ...], after: tuple[int, ...]) -> list[Raster]:
     """Return the results of a standing order over ground that has turned from one colour to another."""
     first, second = (coloured(np.ones((SIDE, SIDE), bool), colour) for colour in (before, after))
     fleet, tiles = fleet_with(folder, on_2026_05_01=first, on_2026_06_01=second), box(10, 1, 10.1, 1.1)
-    draw, series = random.Random(0), list[JobHistory]()
-    return [ordered(fleet, tiles, Terms(), NOON_S + day * DAY_S, draw, series)[0] for day in range(2)]
+    draw, series = random.Random(0), Series()
+    return [ordered(fleet, tiles, Terms(), NOON_S + day * DAY_S, draw, series) for day in range(2)]
 
 
 @pytest.mark.parametrize("is_loss", [True, False])
@@ -448,56 +427,10 @@ def test_a_change_between_forest_and_grey_ground_is_marked_once(
     assert second.has_data.all() and not marks(second).any()
 
 
-@pytest.mark.parametrize("is_triggered", [True, False])
-def test_a_change_since_a_partly_cloudy_mosaic_marks_nothing_that_it_showed(
-    tmp_path: Path, is_triggered: bool
-) -> None:
-    fleet, tiles, draw = (
-        felled_fleet(tmp_path, "dark = true\nseed = 0"),
-        box(10, 1, 10.15, 1.15),
-        random.Random(0),
-    )
-    recipe, repeated, shares = "mosaic" if is_triggered else "change", 0, []
-    for time_s in (NOON_S + day * DAY_S for day in range(8)):
-        made = list[JobHistory]()
-        first, _ = ordered(fleet, tiles, Terms(), time_s, draw, made, recipe=recipe)
-        later, _ = ordered(fleet, tiles, Terms().since(made), time_s + DAY_S, draw)
-        repeated += wrong_pixels([first, later])[1]
-        shares.append(first.has_data.mean())
-    assert any(0.1 < share < 0.9 for share in shares)
-    assert repeated == 0
-
-
-@pytest.mark.parametrize("seed", range(2))
-@pytest.mark.parametrize("kind", ["ordered", "of an earlier release", "of one's own steps"])
-def test_a_change_since_any_mosaic_neither_denies_nor_repeats_a_change(
-    tmp_path: Path, seed: int, kind: str
-) -> None:
-    sky = ("", patches(seed, 20, 0.2)) if seed % 2 else (f"dark = false\nseed = {seed}", None)
-    fleet, draw, said = felled_fleet(tmp_path, *sky), random.Random(seed), set[int]()
-    for time_s in range(0, 2 * DAY_S, DAY_S if seed % 2 else DAY_S // 3):
-        tiles, made = any_area(draw), list[JobHistory]()
-        old, new = (Terms(tile_mb=10 ** draw.uniform(3.3, 4.3)) for _ in range(2))
-        first, _ = ordered(fleet, tiles, old, time_s, draw, made, 60, recipe="mosaic")
-        [history] = made
-        if kind == "of one's own steps":
-            history = replace(history, captures=tuple(replace(it, size_mb=None) for it in history.captures))
-        elif kind == "of an earlier release":
-            history, new = replace(history, captures=()), old
-        later, _ = ordered(fleet, tiles, new.since([history]), time_s + 3 * DAY_S, draw)
-        whole = replace(first, pixels=np.ones_like(first.pixels))
-        covered, then, now = (readings(it, *centres(later.grid, 10)) for it in (whole, first, later))
-        denied, repeated = (now == SAME) & (then == NO_DATA), (now == MARKED) & (then != NO_DATA)
-        # Ground beyond the mosaic is compared with the mosaic's time.
-        assert (denied[covered != NO_DATA].sum(), repeated.sum()) == (0, 0)
-        said |= set(now.flat)
-    assert said >= {SAME, MARKED}
-
-
 @pytest.mark.parametrize("side", [4, 40])
 @pytest.mark.parametrize("way", ["past imagery", "an earlier look", "two captures"])
 def test_gaps_in_either_scene_mark_no_unchanged_fields(tmp_path: Path, way: str, side: int) -> None:
-    fields, draw, series = coloured(patches(0, 4, 0.5), FELLED), random.Random(0), list[JobHistory]()
+    fields, draw, series = coloured(patches(0, 4, 0.5), FELLED), random.Random(0), Series()
     first, second = (coloured(patches(seed, side, 0.3), (0, 0, 0, 0), fields) for seed in (1, 2))
     fleet, tiles = fleet_with(tmp_path, on_2026_05_01=first, on_2027_01_05=second), [Tile(1.1, 10.1)]
     if way == "two captures":
@@ -507,12 +440,96 @@ def test_gaps_in_either_scene_mark_no_unchanged_fields(tmp_path: Path, way: str,
     else:
         if way == "an earlier look":
             ordered(fleet, tiles, Terms(), 0, draw, series)
-        result, _ = ordered(fleet, tiles, Terms(), 2 * DAY_S, draw, series)
+        result = ordered(fleet, tiles, Terms(), 2 * DAY_S, draw, series)
     assert result.has_data.sum() > 1000 and marks(result).sum() == 0
 
 
 def test_a_felling_is_marked_between_the_gaps_of_two_scenes(tmp_path: Path) -> None:
     first, second = (coloured(patches(n, 4, 0.1), (0, 0, 0, 0), it) for n, it in enumerate((FOREST, FELLED)))
     fleet = fleet_with(tmp_path, on_2026_05_01=first, on_2026_06_01=second)
-    result, _ = ordered(fleet, [Tile(1.1, 10.1)], Terms(), NOON_S, random.Random(0))
+    result = ordered(fleet, [Tile(1.1, 10.1)], Terms(), NOON_S, random.Random(0))
     assert result.has_data.mean() > 0.7 and (marks(result) == result.has_data).all()
+
+
+def verdicts(fleet: Fleet, *days: int) -> list[str]:
+    """Return what is new in each period, over all its ground."""
+    names = {(0, 0): "no data", (1, 0): "no change", (1, 1): "marked"}
+    return [names.get((it.has_data.mean(), marks(it).mean()), "mixed") for it in periods(fleet, *days)]
+
+
+def periods(fleet: Fleet, *days: int) -> list[Raster]:
+    draw, series = random.Random(0), Series()
+    return [ordered(fleet, box(10, 1, 10.15, 1.15), Terms(), NOON_S + n * DAY_S, draw, series) for n in days]
+
+
+def test_a_loss_with_just_the_colour_of_haze_is_marked(tmp_path: Path) -> None:
+    first, second = two_periods(tmp_path, DARK_FOREST, PALE)
+    assert (marks(first) | marks(second)).all()
+
+
+def test_a_gain_from_just_the_colour_of_haze_is_marked(tmp_path: Path) -> None:
+    pale = all_over(PALE)
+    fleet = fleet_with(tmp_path, on_2026_04_01=pale, on_2026_05_01=pale, on_2026_06_01=all_over(DARK_FOREST))
+    assert verdicts(fleet, 0, 1) == ["marked", "no change"]
+
+
+def test_a_loss_on_the_edges_of_gaps_is_marked_once_through_an_edit(tmp_path: Path) -> None:
+    flawed = coloured(patches(1, 4, 0.3), GAP, FELLED)
+    fleet = fleet_with(
+        tmp_path, on_2026_06_01=all_over(FOREST), on_2027_01_03=flawed, on_2027_01_06=all_over(FELLED)
+    )
+    draw, series, areas = random.Random(0), [], [box(10, 1, 10.15, 1.15), *[box(10, 1, 10.1, 1.1)] * 2]
+    results = [
+        ordered(fleet, it, Terms(), NOON_S + 3 * n * DAY_S, draw, series) for n, it in enumerate(areas)
+    ]
+    assert results[-1].has_data.mean() > 0.5
+    assert wrong_pixels(results) == (0, 0)
+
+
+@pytest.mark.parametrize(("flaw", "side", "share"), [(CLOUD, 1, 0.01), (GAP, 4, 0.1)])
+def test_a_loss_beside_small_clouds_or_in_small_gaps_is_marked_once_it_shows(
+    tmp_path: Path, flaw: tuple[int, ...], side: int, share: float
+) -> None:
+    flawed = coloured(patches(1, side, share), flaw, FELLED)
+    fleet = fleet_with(
+        tmp_path, on_2026_06_01=all_over(FOREST), on_2027_01_03=flawed, on_2027_01_06=all_over(FELLED)
+    )
+    results = periods(fleet, 0, 1, 2, 3)
+    assert results[-1].has_data.all() and wrong_pixels(results) == (0, 0)
+
+
+def test_a_series_that_begins_at_the_first_scene_of_a_place_compares_later_ones_with_that(
+    tmp_path: Path,
+) -> None:
+    fleet = fleet_with(tmp_path, on_2026_06_01=all_over(FOREST), on_2027_01_06=all_over(FELLED))
+    assert verdicts(fleet, 0, 3, 4) == ["no data", "marked", "no change"]
+
+
+def test_ground_that_has_grown_back_is_new_though_it_is_as_at_the_baseline(tmp_path: Path) -> None:
+    forest, felled = all_over(FOREST), all_over(FELLED)
+    fleet = fleet_with(tmp_path, on_2026_05_01=forest, on_2026_06_01=felled, on_2027_01_06=forest)
+    lost, grown = (it.pixels[..., 3].astype(int) - 128 for it in periods(fleet, 0, 3))
+    assert (lost <= -16).all() and (grown == -lost).all()
+
+
+@pytest.mark.parametrize("tile_mb", [1000, 3000, 20_000])
+def test_the_edges_of_an_old_change_are_not_new_after_an_edit(tmp_path: Path, tile_mb: float) -> None:
+    fleet = fleet_with(
+        tmp_path, on_2026_05_01=all_over(FOREST), on_2026_06_01=coloured(patches(0, 20, 0.5), FELLED)
+    )
+    draw, series = random.Random(0), Series()
+    first = ordered(fleet, box(10, 1, 10.15, 1.15), Terms(), NOON_S, draw, series)
+    new = ordered(fleet, box(10.011, 1, 10.149, 1.14), Terms(tile_mb=tile_mb), NOON_S + DAY_S, draw, series)
+    assert marks(first).any() and new.has_data.mean() > 0.7 and not marks(new).any()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_another_view_of_the_synthetic_earths_old_changes_shows_next_to_nothing_new(
+    tmp_path: Path, seed: int
+) -> None:
+    fleet, draw, series = fleet_with(tmp_path, "dark = false"), random.Random(seed), Series()
+    tiles, terms = box(4.1, 44.9, 4.3, 45.05), Terms(tile_mb=3000 * 3**seed)
+    first, second = (ordered(fleet, tiles, terms, NOON_S, draw, series) for _ in range(2))
+    assert marks(first).sum() > 50 and second.has_data.mean() > 0.3
+    # One view may catch a field that is smaller than a pixel, and the other miss it.
+    assert marks(second)[first.has_data].mean() < 0.002

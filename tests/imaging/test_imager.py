@@ -27,7 +27,7 @@ def reference_digest() -> str:
 
 def test_the_product_is_the_same_on_every_machine() -> None:
     """If this fails after a deliberate change, older records no longer pass `overfly check`."""
-    assert reference_digest() == "6b43f67070bd06d5"
+    assert reference_digest() == "6bf9775f48b4a2f2"
 
 
 def test_the_product_is_the_same_without_this_processor_s_vector_units(tmp_path: Path) -> None:

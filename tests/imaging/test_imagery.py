@@ -4,7 +4,6 @@ import os
 import shutil
 from contextlib import suppress
 from pathlib import Path
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -14,7 +13,6 @@ from rasterio.enums import ColorInterp
 from rasterio.transform import Affine
 from rasterio.warp import transform
 
-from overfly.audit.products import shot_of
 from overfly.imaging.imager import Imager, check_ops
 from overfly.imaging.raster import Shot
 from overfly.imaging.scenes.bands import COLOURS
@@ -24,7 +22,7 @@ from overfly.model.file_description import difference
 from overfly.model.fleet import Fleet
 from overfly.model.fleet_file import copy_fleet, load_fleet
 from overfly.model.job_format import job_to_json, parse_job
-from overfly.orders.recipes import RECIPES, Look, Terms, write_job
+from overfly.orders.recipes import RECIPES, write_job
 from overfly.runs.record import Record
 from overfly.runtime.migrations.descriptions import upgraded_world
 from overfly.runtime.same_world import describe_world
@@ -87,7 +85,9 @@ def fleet_of(folder: Path, imagery: str = "scenes") -> Fleet:
 def sampled(product: bytes, *places):
     """Return the values of each band at these places, scaled as the product says, or None where it has no data."""
     with rasterio.MemoryFile(product) as memory, memory.open() as file:
-        return [list(raw * file.scales + file.offsets) if raw.any() else None for raw in file.sample(places)]
+        return [
+            list(raw * file.scales + file.offsets) if raw[:4].any() else None for raw in file.sample(places)
+        ]
 
 
 def picture(
@@ -141,21 +141,6 @@ def test_change_compares_with_the_scene_before_the_one_that_is_captured(tmp_path
     assert ndvi_change(fleet, 7 * DAY_S, baseline_s=-400 * DAY_S) == pytest.approx([LOSS, LOSS], abs=0.02)
     assert ndvi_change(fleet, DAY_S, baseline_s=0) == [0, 0]
     assert ndvi_change(fleet, baseline_s=-4000 * DAY_S) == [None, None]
-
-
-@pytest.mark.parametrize("steps", [RECIPES["change"].chain, ("change",)], ids=["ordered", "of a raw capture"])
-def test_a_tile_that_lies_over_two_earlier_captures_looks_back_to_each(tmp_path, steps):
-    """The forest went between the two, so only the northern one showed it."""
-    write_scene(tmp_path / "scenes" / "2026-06-01.tif", FOREST, FOREST)
-    write_scene(tmp_path / "scenes" / "2027-01-05.tif", FELLED, FELLED)
-    imager, (lat, lon) = Imager(fleet_of(tmp_path)), FARMLAND
-    looks = Look(lat + 0.09, lon, 0), Look(lat - 0.09, lon, 2 * DAY_S), Look(lat + 0.27, lon, DAY_S)
-    job = write_job("change", {"type": "Point", "coordinates": [lon, lat]}, Terms(earlier=looks))
-    view = SimpleNamespace(node="a-000", start=5 * DAY_S, off_nadir_deg=35, azimuth_deg=130)
-    output = imager.capture(shot_of(view, job.steps[0]), 3000, product=False)
-    for op in steps:
-        output = imager.compute(op, [output], 3000, product=op == "change")
-    assert [bands[3] for bands in sampled(output, NORTH, SOUTH)] == pytest.approx([LOSS, 0], abs=0.02)
 
 
 @pytest.mark.parametrize(("dtype", "nodata"), [("uint16", 0), ("float32", -9999), ("float32", np.nan)])

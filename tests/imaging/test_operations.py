@@ -5,10 +5,11 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.imaging import terrain
+from overfly.imaging.change import change
 from overfly.imaging.clouds import cloud_percent, is_cloud
 from overfly.imaging.encoding import decode
 from overfly.imaging.grid import Bounds, Grid, union
-from overfly.imaging.operations import Context, change, cloud_mask, mosaic
+from overfly.imaging.operations import Context, cloud_mask, mosaic
 from overfly.imaging.raster import Band, Raster, as_pixels, blank
 from overfly.imaging.terrain import Terrain
 from tests.imaging.scenes import FARMLAND, capture, step

@@ -11,8 +11,8 @@ from rasterio.enums import ColorInterp
 from rio_cogeo import cog_validate
 
 from overfly.imaging import cog
+from overfly.imaging.change_bands import GAINED, LOST
 from overfly.imaging.encoding import decode
-from overfly.imaging.operations import GAINED, LOST
 from overfly.imaging.product import describe
 from overfly.imaging.quicklook import LEGEND_HEIGHT, quicklook
 from overfly.imaging.raster import Shot

@@ -13,8 +13,6 @@ from overfly.api.replies import _check_shape
 from overfly.imaging.footprints import cut_at_antimeridian, ground_of
 from overfly.model.errors import InputError
 from overfly.model.fleet_file import load_fleet
-from overfly.model.history import JobHistory, PlacedStep
-from overfly.model.job import CAPTURE, JobRecord, Sight
 from overfly.model.job_format import job_to_json, parse_job
 from overfly.orders.areas import TooLargeForOneJob, tiles_of
 from overfly.orders.geojson import parts_of
@@ -135,25 +133,6 @@ def test_only_more_fields_than_an_order_can_outline_are_refused(monkeypatch: pyt
     monkeypatch.setattr("overfly.orders.parts._MOST_POSITIONS", 20_000)
     with pytest.raises(InputError, match="outlines may have 20,000 positions"):
         cut_into_parts(list(area.geoms))
-
-
-@pytest.mark.parametrize("is_redrawn", [False, True])
-@pytest.mark.parametrize(("side", "across_deg"), [(21, 0.5), (27, 0.7)])
-def test_a_change_of_many_fields_fits_in_a_request_after_any_edits(
-    side: int, across_deg: float, is_redrawn: bool
-) -> None:
-    terms, record = Terms(), JobRecord("k", "delivered", "", "routine", 0, 0, 0)
-    for period in range(5):
-        tiles = tiles_of(fields(side, across_deg, 0.4 + 0.01 * period * is_redrawn).__geo_interface__)
-        job = job_over(tiles, "change", terms)
-        _check_shape(json.dumps(job_to_json(job)).encode())
-        steps = [step for step in job.steps if step.op == CAPTURE]
-        tasks = tuple(PlacedStep(it.id, 0, CAPTURE, "a", period, 0, 1, None) for it in steps)
-        noted = tuple(
-            Sight(it.lat, it.lon, (period,), (), (20, 10, 21, 11, 99 + period, 99), 2) for it in steps
-        )
-        terms = terms.since([JobHistory(record, job, (), tasks, (), noted)])
-    assert is_redrawn or {it.outline for it in terms.sights} == {tile.outline for tile in tiles}
 
 
 @pytest.mark.parametrize(

@@ -156,8 +156,6 @@ def test_a_job_that_would_wait_is_told_that_its_window_is_past_or_too_far_ahead(
 def test_a_change_is_refused_if_it_would_look_back_to_its_own_future(tmp_path: Path) -> None:
     stage = Stage(tmp_path, asking(chain(), baseline_s=2 * HOUR_S))
     assert "a change looks back" in stage.until("refused")["reason"]
-    in_part = asking(chain("c"), baselines=[[-20, -140, 2 * HOUR_S]])
-    assert "one of the `baselines`" in stage.ask(stage.leader(), "submit", "c", in_part).reason
     later = asking(chain("b", deadline_s=6 * HOUR_S), baseline_s=2 * HOUR_S, window=window(2, 6))
     assert stage.ask(stage.leader(), "submit", "b", later).code == 201
 

@@ -6,13 +6,12 @@ from pathlib import Path
 
 import pytest
 import shapely
-from msgspec.structs import replace
 
 from overfly.imaging import imager, registry
 from overfly.imaging.product import describe
 from overfly.imaging.raster import Detections
 from overfly.model.job_format import job_to_json
-from overfly.orders.recipes import Look, Terms, write_job
+from overfly.orders.recipes import Terms, write_job
 from tests.simulation.stage import Stage, job
 from tests.simulation.test_archive import at_desk
 
@@ -35,47 +34,18 @@ def test_an_outline_reaches_the_camera_and_outlives_a_repair(tmp_path: Path) -> 
     stage.keeps_every_promise()
 
 
-def test_a_late_capture_is_looked_back_to_at_the_time_that_it_was_taken(tmp_path: Path) -> None:
-    area = shapely.box(-140.1, -20.1, -139.8, -19.8).__geo_interface__
-    terms = Terms(start="now", min_sun_elevation_deg=None, tile_mb=1200, deadline_s=30000)
-    stage = Stage(tmp_path, job_to_json(write_job("change", area, replace(terms, key="a"))))
-    stage.until("admitted")
-    planned = [task for task in at_desk(stage, stage.leader(), "history", "a").tasks if task.op == "capture"]
-    first = min(planned, key=lambda task: task.start_s)
-    stage.world.timeline.run_until(first.start_s - 25)
-    stage.strike("pause", first.node, for_s=75)
-    stage.until("delivered")
-    shown = describe(product_of(stage, "a"))
-    taken = {(shot.lat, shot.lon, shot.time_s) for shot in shown.shots}
-    history = at_desk(stage, stage.leader(), "history", "a")
-    assert {time_s for *_, time_s in taken} - {task.start_s for task in history.tasks}, "none was late"
-    since = terms.since([history.thinned()])
-    assert set(since.earlier) == taken
-    assert {(*it.pixels[4:], it.margin) for it in since.sights} == {
-        (shown.width, shown.height, shown.shots[0].margin)
-    }
-    stage.keeps_every_promise()
-
-    later = replace(since, key="b", not_before_s=round(stage.now_s))
-    (folder := tmp_path / "later").mkdir()
-    stage = Stage(folder, job_to_json(write_job("change", area, later)))
-    stage.until("delivered")
-    assert {
-        it.within(shot.outline)
-        for shot in describe(product_of(stage, "b")).shots
-        for it in shot.earlier.sights
-    } == set(since.sights)
-    stage.keeps_every_promise()
-
-
-def test_the_earlier_captures_under_a_tile_reach_the_camera_across_the_antimeridian(tmp_path: Path) -> None:
-    looks = Look(-20, 179.9, -2e7), Look(-20, -179.91, -1e7), Look(-20, -179.7, -3e7)
-    terms = Terms(key="a", start="now", min_sun_elevation_deg=None, tile_mb=1200, earlier=looks)
+def test_a_baseline_reaches_the_camera(tmp_path: Path) -> None:
+    terms = Terms(
+        key="a", start="now", min_sun_elevation_deg=None, tile_mb=1200, baseline_s=-2e7, before_baseline=True
+    )
     stage = Stage(
         tmp_path, job_to_json(write_job("change", shapely.Point(180, -20).__geo_interface__, terms))
     )
     stage.until("delivered")
-    assert [shot.earlier.looks for shot in describe(product_of(stage, "a")).shots] == [looks[:2]]
+    [shot] = describe(product_of(stage, "a")).shots
+    assert (shot.baseline_s, shot.before_baseline) == (-2e7, True)
+    since = terms.since([at_desk(stage, stage.leader(), "history", "a").thinned()])
+    assert since.baseline_s == pytest.approx(shot.time_s, abs=1)
     stage.keeps_every_promise()
 
 

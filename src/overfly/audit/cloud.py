@@ -14,7 +14,7 @@ from overfly.audit.job_log import JobLog
 from overfly.audit.products import shot_of
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
-from overfly.imaging.imager import Imager, cloud_in
+from overfly.imaging.imager import Imager
 from overfly.model.job import Job
 
 
@@ -61,7 +61,7 @@ def check_cloud(audit: Audit, logs: Sequence[JobLog]) -> None:
 def _wrong_cloud(audit: Audit, imager: Imager, log: JobLog, job: Job) -> str | None:
     def true_percent(capture: Captured) -> float:
         step = job.step[capture.step]
-        return cloud_in(imager.capture(shot_of(capture, step), step.size_mb, product=False))
+        return imager.cloud_in(imager.capture(shot_of(capture, step), step.size_mb, product=False))
 
     looks = cloudy_looks(audit, log)
     for failure, capture in looks:

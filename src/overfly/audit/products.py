@@ -150,8 +150,7 @@ def shot_of(event: Captured, step: Step) -> Shot:
         event.azimuth_deg,
         step.outline,
         step.baseline_s,
-        step.baselines,
-        earlier=step.earlier,
+        step.before_baseline,
     )
 
 

@@ -5,6 +5,7 @@ import io
 import math
 import zipfile
 from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
 from datetime import datetime
 from os import PathLike
 from pathlib import Path
@@ -15,7 +16,7 @@ import msgspec
 from msgspec.structs import asdict
 
 from overfly.client.connection import AnyPath, decoded, query_string, segment_of
-from overfly.client.products import PRODUCT_SUFFIXES, Files, ProductCalls
+from overfly.client.products import PRODUCT_SUFFIXES, Files, ProductCalls, files_for, write_whole
 from overfly.model.errors import Gone, InputError, NoAnswer
 from overfly.model.timeouts import HUNG_WALL_S
 from overfly.orders.order import (
@@ -124,6 +125,25 @@ class OrderCalls(ProductCalls):
             except Gone as gone:
                 results[key] = gone
         return results
+
+    def download_new(self, key: str, folder: AnyPath) -> list[Path]:
+        """Download what is new since each pixel's last clear look, in a period of a standing `change`.
+
+        Each delivered part that still has its product gives a GeoTIFF in `folder`, whose name ends in `.new.tif`.
+        """
+        if Path(folder).suffix in PRODUCT_SUFFIXES:
+            raise InputError(f"{folder}: is one file; name a folder")
+        paths = []
+        for number, part in enumerate(self.order_status(key).parts, 1):
+            if part.status == "delivered":
+                path, target = (
+                    files_for(f"{part.job}.new", folder).product,
+                    f"{_at(_ORDERS, key)}/parts/{number}/new",
+                )
+                with suppress(Gone):
+                    write_whole(path, self._call("GET", target, read_s=2 * HUNG_WALL_S).content)
+                    paths.append(path)
+        return paths
 
     def cancel_order(self, key: str) -> Order:
         """Cancel every part that has not ended. Raises `Refused` if the order has already ended in another way."""

@@ -99,11 +99,11 @@ class ProductCalls(JobCalls):
             with fetched.open("rb") as product:
                 files = files_for(key, to, product_type(product.read(1)))
             fetched.replace(files.product)
-        _write_whole(files.quicklook, self._read_product(key, "quicklook").content)
+        write_whole(files.quicklook, self._read_product(key, "quicklook").content)
         item = self._read_product(key, "stac").json()
         for name, file in (("product", files.product), ("quicklook", files.quicklook)):
             item["assets"][name]["href"] = f"./{quote(file.name)}"
-        _write_whole(files.stac, json.dumps(item, indent=2).encode() + b"\n")
+        write_whole(files.stac, json.dumps(item, indent=2).encode() + b"\n")
         return files
 
     def since(self, earlier: datetime | str, terms: Terms = DEFAULT_TERMS) -> Terms:
@@ -120,7 +120,7 @@ class ProductCalls(JobCalls):
             return terms.since([history])
         epoch = self._ask(FleetFacts, "GET", "/v1/fleet").epoch
         baseline_s = (earlier.replace(tzinfo=earlier.tzinfo or UTC) - epoch).total_seconds()
-        return replace(terms, baseline_s=baseline_s).with_looks({})
+        return replace(terms, baseline_s=baseline_s, before_baseline=False)
 
     def fetch_product(self, key: str, path: AnyPath) -> Path:
         """Download the product of job `key` to `path`, without its quick look or STAC item, and return `path`.
@@ -214,7 +214,7 @@ def _own_part(path: Path, sha256: str) -> Iterator[Path]:
             return
 
 
-def _write_whole(path: Path, data: bytes) -> None:
+def write_whole(path: Path, data: bytes) -> None:
     with _own_part(path, hashlib.sha256(data).hexdigest()) as part:
         part.write_bytes(data)
         part.replace(path)

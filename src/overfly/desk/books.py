@@ -30,6 +30,7 @@ from weakref import WeakValueDictionary
 import msgspec
 
 from overfly.aio.bridge import awaited
+from overfly.desk.series import without_looks
 from overfly.ground.records.schema import HEAD, head_of, revision_of
 from overfly.ground.records.trail import entries_after
 from overfly.model import codec
@@ -161,7 +162,10 @@ class Books:
             self._revisions[entry.key] = entry.revision
             name, _, key = entry.key.removeprefix(_BOOKS).partition("/")
             if kind := _KINDS.get(name):
-                self._values[kind][key] = codec.decode(entry.value, kind)
+                value = codec.decode(entry.value, kind)
+                self._values[kind][key] = (
+                    without_looks(value) if isinstance(value, Order | StandingOrder) else value
+                )
 
     async def swap(
         self,

@@ -22,8 +22,8 @@ from overfly.desk.books import Duty
 from overfly.desk.courier import Courier, Post
 from overfly.desk.desk import Desk
 from overfly.desk.failures import OnBug, contained
-from overfly.desk.last_looks import still_needed
 from overfly.desk.periods import due_period, open_periods
+from overfly.desk.series import still_needed
 from overfly.desk.submitter import Submitter
 from overfly.ground.records.schema import TAKEN_IN
 from overfly.ground.records.strays import are_all_of

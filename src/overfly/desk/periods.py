@@ -7,7 +7,7 @@ from datetime import datetime
 
 from msgspec.structs import replace
 
-from overfly.desk import progress
+from overfly.desk import progress, series
 from overfly.desk.books import area_key
 from overfly.desk.desk import Desk
 from overfly.model import codec
@@ -19,10 +19,11 @@ async def open_periods(desk: Desk, key: str, now: datetime) -> None:
     """Make the order of each period that is due, in the same commit that moves the standing order past it."""
     books = desk.books
     while (old := books.get(StandingOrder, key)) and (period := due_period(old, now)):
-        new = await _moved_on(desk, old, period, now)
+        opening = series.with_baseline(old, desk.ground.fleet.epoch)
+        new = await _moved_on(desk, opening, period, now)
         if not (cuts := await books.area(old)):
             raise Unavailable("this standing order has just ended; ask again")
-        order = progress.order_for_period(old, cuts, now)
+        order = progress.order_for_period(opening, cuts, now)
         if books.get(Order, order.key):  # An edit at a site whose clock is behind has made it the next again.
             await books.swap((old, new))
         else:

@@ -10,10 +10,8 @@ from functools import partial, reduce
 from overfly.api.on_behalf import WINDOW, side_by_side
 from overfly.desk import progress
 from overfly.desk.desk import Desk
-from overfly.desk.last_looks import job_in_series, parts_before
 from overfly.desk.rounds import Round
 from overfly.model.errors import Unavailable
-from overfly.model.history import JobHistory
 from overfly.model.job import ErrorBody, JobRecord
 from overfly.orders.order import Order, Part
 from overfly.orders.parts import Cut
@@ -132,23 +130,9 @@ class Submitter:
             return None
         if (who := await self._desk.acting_for(order.owner)) is None:
             return f"{order.owner} has no token that may order; ask an operator for one"
-        if (histories := await self._histories_before(order, order.parts[number])) is None:
-            return "the product of the period before, to compare with, is still under way"
         now = await self._ground.now()
         await notes.write(lambda order, now: progress.with_tries(order, [number], now))
         if (part := self._wanted(order.key, number)) is None:
             return None
-        terms, is_series = progress.terms_of(order, part, now), order.standing and order.recipe == "change"
-        job = (
-            job_in_series(cut.tiles, terms, histories)
-            if is_series
-            else job_over(cut.tiles, order.recipe, terms)
-        )
+        job = job_over(cut.tiles, order.recipe, progress.terms_of(order, part, now))
         return await self._ground.submit(job, who, is_wanted)
-
-    async def _histories_before(self, order: Order, part: Part) -> list[JobHistory] | None:
-        """Return the jobs that a part of a standing `change` looks back to, or None while one is under way."""
-        before = parts_before(order, part, self._books.all(Order))
-        if not all(it.ended for it in before):
-            return None
-        return list(filter(None, [await self._ground.history(it.job) for it in before]))

@@ -339,11 +339,7 @@ class StationCore(Agent):
         for output, pieces in list(products.items()):
             count = next(iter(pieces.values())).piece.planned_count
             whole = self.products.loose.whole(output) if self.host.name in self.fleet.sites else None
-            resting, captures = (
-                tuple(sorted(self.store.resting(output))),
-                self.products.loose.captures(output),
-            )
-            arrivals.append(msg.Arrival(output, resting, count, whole, captures))
+            arrivals.append(msg.Arrival(output, tuple(sorted(self.store.resting(output))), count, whole))
         name, now_s, seal = self.host.name, self.host.now(), self.store.seal(job)
         return msg.StationReport(name, job, now_s, tuple(arrivals), spares, repeat_wall_s, seal)
 

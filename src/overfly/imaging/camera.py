@@ -1,5 +1,6 @@
 """Simulates the camera. Its footprint covers more than the tile, and is stretched in the direction of its tilt."""
 
+from enum import IntEnum
 from functools import lru_cache
 from typing import Protocol
 
@@ -14,8 +15,18 @@ TILE_DEG = 0.186
 """A tile's side in degrees of latitude: 20.7 km, so that tiles 20 km apart overlap a little."""
 
 
+class Sky(IntEnum):
+    """What the imagery states of the cloud in a pixel. Where several captures overlap, the greatest holds."""
+
+    NO_DATA, CLEAR, UNSTATED, CLOUD = range(4)
+
+
 class Earth(Protocol):
     """A source of imagery: the synthetic terrain, or the user's own scenes."""
+
+    @property
+    def states_cloud(self) -> bool:
+        """Whether `sky` states anything anywhere."""
 
     def seen(self, grid: Grid, time_s: float) -> Words:
         """Return what a camera sees at that time."""
@@ -33,10 +44,13 @@ class Earth(Protocol):
         """Return the pixels into which a capture of that time blends cloud, which no mask may then be able to find."""
 
     def patched(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
-        """Return the pixels of which a capture of that time shows a part from an earlier scene than the rest."""
+        """Return the pixels of which the scene that a capture of that time shows has only a part."""
 
-    def hidden(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
-        """Return the pixels whose centres lie in the dark at that time, or under cloud that is no part of a scene."""
+    def sky(self, grid: Grid, time_s: float) -> NDArray[np.uint8]:
+        """Return the `Sky` of each pixel in a capture of that time."""
+
+    def covers(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
+        """Return the pixels for which a capture of that time has data."""
 
     def as_of_s(self, time_s: float) -> float:
         """Return a time with the same `cloudless` and `clouded`, which is the same for as many times as is known."""

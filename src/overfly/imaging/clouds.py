@@ -1,4 +1,4 @@
-"""Finds cloud in a raster of red, green, blue and near infrared.
+"""Finds cloud in a raster of red, green, blue and near infrared, unless its scene states where that is.
 
 Over clear land, blue stays close to half of red, whatever grows there. Haze and cloud add to blue beyond that, and the
 excess is the *haze index* (the "haze optimized transform" of Zhang, Guindon and Cihlar, 2002). Its level over clear
@@ -12,9 +12,11 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
+from overfly.imaging.camera import Earth, Sky
 from overfly.imaging.clipping import ordered_in_capture
 from overfly.imaging.packed import band
 from overfly.imaging.raster import Raster, Words
+from overfly.imaging.windows import covered_by, part_of
 
 WATER_INFRARED = 42
 """A pixel with no more near infrared than this is water or deep shadow, however blue it is."""
@@ -30,15 +32,26 @@ _SAMPLES = 1024
 
 
 def is_cloud(raster: Raster) -> NDArray[np.bool_]:
-    """Return which pixels are cloud, by row and column."""
+    """Return which pixels look like cloud, by row and column."""
     found: NDArray[np.bool_] = _find(raster.words)
     return found
 
 
-def cloud_percent(raster: Raster) -> float:
+def cloud_of(raster: Raster, earth: Earth | None) -> NDArray[np.bool_]:
+    """Return which pixels are cloud. Their colours decide only where the imagery behind the shots states nothing."""
+    if earth is None or not earth.states_cloud:
+        return is_cloud(raster)
+    sky = np.zeros(raster.words.shape, np.uint8)
+    for shot in raster.shots:
+        for box in covered_by(shot, raster.grid):
+            np.maximum(sky[box], earth.sky(part_of(raster.grid, *box), shot.time_s), out=sky[box])
+    return np.asarray((sky == Sky.CLOUD) | ((sky != Sky.CLEAR) & is_cloud(raster)))
+
+
+def cloud_percent(raster: Raster, earth: Earth | None = None) -> float:
     """Return the share of a capture's data that is cloud, from 0 to 100. Only the ground that was ordered counts."""
     shown = raster.has_data & ordered_in_capture(raster)
-    return 100 * int(np.count_nonzero(is_cloud(raster) & shown)) / max(int(np.count_nonzero(shown)), 1)
+    return 100 * int(np.count_nonzero(cloud_of(raster, earth) & shown)) / max(int(np.count_nonzero(shown)), 1)
 
 
 def data_share(raster: Raster) -> float:
@@ -49,9 +62,9 @@ def data_share(raster: Raster) -> float:
     return int(np.count_nonzero(has_data & ordered)) / max(int(np.count_nonzero(ordered)), 1)
 
 
-def without_clouds(raster: Raster) -> Words:
-    """Return the raster with no data where it has cloud, and next to that."""
-    clear: Words = _erase(raster.words, _find(raster.words))
+def without(raster: Raster, cloud: NDArray[np.bool_]) -> Words:
+    """Return the raster with no data where it has `cloud`, and next to that."""
+    clear: Words = _erase(raster.words, cloud)
     return clear
 
 

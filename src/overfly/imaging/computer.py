@@ -43,6 +43,9 @@ class OnBoardComputer:
     def most_bytes(self, planned_mb: float) -> float:
         return step_bytes(self._fleet, planned_mb) * max(1, self._variation.output_size[1])
 
+    def cloud_in(self, capture: bytes) -> float:
+        return self._imager.cloud_in(capture)
+
     def start(self, call: StepCall) -> "_Step":
         host, cost, name = (
             self._host,

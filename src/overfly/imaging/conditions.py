@@ -14,7 +14,7 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
-from overfly.imaging.camera import Earth
+from overfly.imaging.camera import Earth, Sky
 from overfly.imaging.coasts import Axis
 from overfly.imaging.grid import Grid
 from overfly.imaging.noise import BILLOW, levels_of
@@ -51,7 +51,11 @@ class Conditions:
         self._is_dark_at_night = fleet.weather is not None and fleet.weather.dark
         self.cloudless, self.earlier, self.tags = ground.cloudless, ground.earlier, ground.tags
         self.shown, self.clouded, self.as_of_s = ground.shown, ground.clouded, ground.as_of_s
-        self.patched = ground.patched
+        self.covers, self.patched = ground.covers, ground.patched
+
+    @property
+    def states_cloud(self) -> bool:
+        return self._ground.states_cloud
 
     @cached_property
     def _cover(self) -> CloudCover | None:
@@ -70,15 +74,15 @@ class Conditions:
             _darken(words, darkness)
         return words
 
-    def hidden(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
-        if self.darkness(grid, time_s):
-            return np.ones((grid.height, grid.width), np.bool_)
+    def sky(self, grid: Grid, time_s: float) -> NDArray[np.uint8]:
+        """A scene cannot state the weather's cloud, so that is added wherever the scene's word stands for the mask."""
+        sky = self._ground.sky(grid, time_s)
         with _reading_the_weather(self._fleet):
             if (cover := self._cover) is not None:
-                words = np.full((grid.height, grid.width), _GREY * 0x01010101, np.uint32)
+                words = np.full(sky.shape, _GREY * 0x01010101, np.uint32)
                 _cloud_over(words, grid, cover, time_s)
-                return as_pixels(words)[..., 2] > _GREY
-        return self._ground.hidden(grid, time_s)
+                sky[(sky == Sky.CLEAR) & (as_pixels(words)[..., 2] > _GREY)] = Sky.CLOUD
+        return sky
 
     def darkness(self, grid: Grid, time_s: float) -> int:
         """Return how dark it is in the middle of `grid`, from 0 by day to 256 by night."""

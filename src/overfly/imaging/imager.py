@@ -14,8 +14,6 @@ Built-in operations run in the caller's process. A plug-in is imported and run o
 
 from collections.abc import Callable, Collection, Sequence
 from functools import cache, partial
-from itertools import accumulate
-from operator import mul
 from typing import Any
 
 from msgspec.structs import replace
@@ -45,13 +43,11 @@ from overfly.imaging.raster import (
     filled,
 )
 from overfly.imaging.registry import BUILT_IN, find_operation, not_installed
-from overfly.imaging.sight import margin_of
 from overfly.imaging.streamed import StreamedCapture, stream_capture
 from overfly.imaging.terrain import Terrain
 from overfly.model.errors import InputError, OverflyError, SceneUnreadable
 from overfly.model.fleet import Fleet, Yield
 from overfly.model.future import Future
-from overfly.model.job import CLOUD_MASK, Baselines, Earlier, Sight
 from overfly.model.ports import PlugInCall
 from overfly.processes.limited import LimitedProcess, Limits, Misbehaved
 from overfly.processes.memory import growing_by_at_most
@@ -138,6 +134,9 @@ class Imager:
         ) as error:  # Any holder may have changed an input. That must cost its job, and not this node.
             raise OverflyError(f"{op} cannot work with its inputs: {error!r}") from error
 
+    def cloud_in(self, capture: bytes) -> float:
+        return cloud_in(capture, self._earth)
+
     def is_plug_in(self, op: str) -> bool:
         return op not in BUILT_IN and op not in self._stand_ins
 
@@ -173,38 +172,12 @@ class Imager:
         )
         makings = [making_of(data) for data in inputs]
         known = tuple(filter(None, makings)) if op in BUILT_IN and all(makings) else ()
-        context = Context(
-            self._pixels(size_mb), self._earth, ground, unlit, self._averaged, known, self._retake
-        )
-        made = work(results, context)
-        result = replace(made, shots=shots)
+        context = Context(self._pixels(size_mb), self._earth, ground, unlit, self._averaged, known)
+        result = replace(work(results, context), shots=shots)
         if minds_grains and isinstance(result, Raster):
             result = _with_grains_noted(result, results)
-        if op == "change" and product and isinstance(result, Raster):
-            margin = margin_of(result.grid, [given for given in results if isinstance(given, Raster)])
-            notes = {replace(it, withheld=""): it.withheld for it in made.shots}
-            noted = (
-                replace(it, margin=margin, withheld=notes.get(it, "")) if it.earlier else it for it in shots
-            )
-            result = replace(result, shots=tuple(noted))
         making = making_after(op, context.pixels, makings, len(shots))
         return self._output(result, lineage_of(op, inputs), product, sparse=sparse, making=making)
-
-    def _retake(self, sight: Sight, time_s: float, most_pixels: int) -> Raster | None:
-        """See `Retake`."""
-        ops, size_mb = (CLOUD_MASK, "orthorectify"), sight.size_mb
-        if not (size_mb and sight.view and set(ops) <= set(self._ops)):
-            return None
-        sizes_mb = accumulate((self._ops[op].output_ratio for op in ops), mul, initial=size_mb)
-        captured, *made = map(self._pixels, sizes_mb)
-        if max(captured, *made) > most_pixels:
-            return None
-        tile = self._photograph(Shot("", sight.lat, sight.lon, time_s, *sight.view, sight.outline), captured)
-        if self._unlit(tile.shots):
-            return replace(tile, pixels=as_pixels(blank(tile.grid)))
-        for op, pixels in zip(ops, made, strict=True):
-            tile = BUILT_IN[op]([tile], Context(pixels, self._earth, extent_of([tile.area]).ground))
-        return tile
 
     def _unlit(self, shots: Sequence[Shot]) -> frozenset[Shot]:
         """Where there is weather, only a capture in the dark has no note of its cloud."""
@@ -224,7 +197,7 @@ class Imager:
             and is_capture(data)
             and result.shots[0].cloud_percent is not None
         ):
-            return _with_cloud_noted(result)
+            return _with_cloud_noted(result, self._earth)
         return result
 
     def _photograph(self, shot: Shot, pixels: int) -> Raster:
@@ -233,7 +206,7 @@ class Imager:
             raster.grid, shot.time_s
         ):
             return raster
-        return _with_cloud_noted(raster)
+        return _with_cloud_noted(raster, self._earth)
 
     def _pixels(self, size_mb: float) -> int:
         return round(size_mb * self._pixels_per_mb)
@@ -252,17 +225,22 @@ class Imager:
         # Many viewers misplace a skewed GeoTIFF, so a product is always rectified.
         if isinstance(result, Raster) and product and not result.fits_its_area:
             result = orthorectify([result], Context(result.grid.width * result.grid.height, self._earth))
-        if (sparse and result.grid.is_north_up) or (product and any(shot.outline for shot in result.shots)):
+        is_clipped = (sparse and result.grid.is_north_up) or (
+            product and any(it.outline for it in result.shots)
+        )
+        if isinstance(result, Raster):
+            result = result.layers if product else replace(result, quality=None)
+        if is_clipped:
             result = _clipped(result)
         if not product:
             return encode(result, lineage, sparse=sparse, making=making)
-        layers = result.layers if isinstance(result, Raster) else result
-        tags = self._earth.tags(layers.grid, max(shot.time_s for shot in layers.shots))
-        return write_cog(layers, lineage, self._epoch, sparse=sparse, tags=tags)
+        assert isinstance(result, Layers)
+        tags = self._earth.tags(result.grid, max(shot.time_s for shot in result.shots))
+        return write_cog(result, lineage, self._epoch, sparse=sparse, tags=tags)
 
 
-def _with_cloud_noted(capture: Raster) -> Raster:
-    cloud, share = round(cloud_percent(capture), 1), round(data_share(capture), 4)
+def _with_cloud_noted(capture: Raster, earth: Earth) -> Raster:
+    cloud, share = round(cloud_percent(capture, earth), 1), round(data_share(capture), 4)
     shot = replace(capture.shots[0], cloud_percent=cloud, data_share=share if share < 1 else None)
     return replace(capture, shots=(shot,))
 
@@ -276,11 +254,11 @@ def _with_grains_noted(output: Raster, inputs: Sequence[Result]) -> Raster:
     return replace(output, enlarged_from_deg=() if grains == own else tuple(grains.values()))
 
 
-def cloud_in(capture: bytes) -> float:
+def cloud_in(capture: bytes, earth: Earth | None = None) -> float:
     """Return the share of a capture that the mask finds to be cloud, to a tenth of a per cent."""
     raster = decode(capture)
     try:
-        return round(cloud_percent(raster), 1) if isinstance(raster, Raster) else 0.0
+        return round(cloud_percent(raster, earth), 1) if isinstance(raster, Raster) else 0.0
     except (ArithmeticError, IndexError, ValueError) as error:  # Any holder may have changed its grid.
         raise OverflyError(f"the cloud in its input cannot be measured: {error!r}") from error
 
@@ -331,23 +309,8 @@ def _in_floats(shot: Shot) -> Shot:
     numbers = shot.lat, shot.lon, shot.time_s, shot.off_nadir_deg, shot.azimuth_deg
     lat, lon, time_s, off_nadir_deg, azimuth_deg = (number + 0.0 for number in numbers)
     outline = tuple(tuple((x + 0.0, y + 0.0) for x, y in ring) for ring in shot.outline)
-    earlier = shot.earlier and Earlier(
-        _looks(shot.earlier.looks),
-        _time(shot.earlier.first_s),
-        tuple((w + 0.0, s + 0.0, e + 0.0, n + 0.0) for w, s, e, n in shot.earlier.boxes),
-        shot.earlier.sights,
-        shot.earlier.elsewhere,
-    )
-    framing = outline, _time(shot.baseline_s), _looks(shot.baselines)
-    return Shot(shot.satellite, lat, lon, time_s, off_nadir_deg, azimuth_deg, *framing, earlier=earlier)
-
-
-def _time(time_s: float | None) -> float | None:
-    return None if time_s is None else time_s + 0.0
-
-
-def _looks(looks: Baselines) -> Baselines:
-    return tuple((lat + 0.0, lon + 0.0, time_s + 0.0) for lat, lon, time_s in looks)
+    framing = outline, None if shot.baseline_s is None else shot.baseline_s + 0.0, shot.before_baseline
+    return Shot(shot.satellite, lat, lon, time_s, off_nadir_deg, azimuth_deg, *framing)
 
 
 def _earth_of(fleet: Fleet) -> Earth:

@@ -15,6 +15,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from datetime import datetime
 from functools import cached_property
+from itertools import takewhile
 from pathlib import Path
 
 import numpy as np
@@ -22,7 +23,8 @@ import rasterio
 from numpy.typing import NDArray
 from rasterio.errors import NotGeoreferencedWarning, RasterioError
 
-from overfly.imaging.clouds import is_cloud, without_clouds
+from overfly.imaging.camera import Sky
+from overfly.imaging.clouds import without
 from overfly.imaging.grid import Grid
 from overfly.imaging.raster import Raster, Words, blank
 from overfly.imaging.scenes.pairs import by_shared_ground
@@ -98,23 +100,43 @@ class Imagery:
         found = np.zeros((grid.height, grid.width), np.bool_)
         for scene, layer, is_on_top in self._on_top(grid, time_s):
             scene.check_infrared()
-            found |= is_on_top & (is_cloud(layer) | scene.blends_cloud(grid))
+            found |= is_on_top & (scene.cloud_in(layer) | scene.blends_cloud(grid))
         return found
 
     def patched(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
         found = np.zeros((grid.height, grid.width), np.bool_)
         for scene, _, is_on_top in self._on_top(grid, time_s):
             found |= is_on_top & scene.has_gaps(grid)
-        return found & (self.earlier(grid, time_s) != 0) if found.any() else found
+        return found
 
-    def hidden(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
-        return np.zeros((grid.height, grid.width), np.bool_)
+    @property
+    def states_cloud(self) -> bool:
+        return any(table.cloud for table in self._tables)
+
+    def sky(self, grid: Grid, time_s: float) -> NDArray[np.uint8]:
+        sky = np.zeros((grid.height, grid.width), np.uint8)
+        for scene, _, is_on_top in self._on_top(grid, time_s):
+            cloud = scene.stated_cloud(grid)
+            sky[is_on_top] = (
+                Sky.UNSTATED if cloud is None else np.where(cloud, Sky.CLOUD, Sky.CLEAR)[is_on_top]
+            )
+        return sky
+
+    def covers(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
+        return np.asarray(self.seen(grid, time_s) != 0)
 
     def as_of_s(self, time_s: float) -> float:
         return next((date_s for date_s, _ in self._latest_first if -math.inf < date_s <= time_s), time_s)
 
     def cloudless(self, grid: Grid, time_s: float, present_s: float | None = None) -> Words:
-        return self._clear_ground(grid, time_s, present_s, before_shown=False)
+        """Through a gap in the later scenes a capture shows this same ground, which is no sign that it is unchanged."""
+        picture, _ = self._clear_ground(grid, time_s, present_s, before_shown=False)
+        if present_s is not None and self.as_of_s(present_s) > time_s:
+            is_reached, has_data = np.zeros((2, *picture.shape), np.bool_)
+            for _, scene, layer in takewhile(lambda it: it[0] > time_s, self._layers(grid, present_s)):
+                is_reached, has_data = is_reached | scene.reaches(grid), has_data | layer.has_data
+            picture[is_reached & ~has_data] = 0
+        return picture
 
     def shown(self, grid: Grid, time_s: float, present_s: float | None = None) -> Words:
         picture, is_clear = blank(grid), ~self.clouded(grid, time_s)
@@ -124,12 +146,23 @@ class Imagery:
         return picture
 
     def earlier(self, grid: Grid, time_s: float, present_s: float | None = None) -> Words:
-        return self._clear_ground(grid, time_s, present_s, before_shown=True)
+        """If the first scene of a place is shown at `time_s`, it is that place's past once a later one is shown."""
+        picture, has_past = self._clear_ground(grid, time_s, present_s, before_shown=True)
+        if present_s is not None and self.as_of_s(present_s) > time_s and not has_past.all():
+            is_later = np.zeros(picture.shape, np.bool_)
+            for date_s, _, layer in takewhile(lambda it: it[0] > time_s, self._layers(grid, present_s)):
+                is_later |= layer.has_data & (self._day_before_s(date_s) > self.as_of_s(time_s))
+            np.copyto(picture, self.cloudless(grid, time_s, present_s), where=is_later & ~has_past)
+        return picture
+
+    def _day_before_s(self, date_s: float) -> float:
+        """Return the time before which a scene must be dated, if it is to be earlier than one of `date_s`."""
+        return min(date_s - (self._epoch_s + date_s) % 86_400, date_s - _OVERFLIGHT_S)
 
     def _clear_ground(
         self, grid: Grid, time_s: float, present_s: float | None, *, before_shown: bool
-    ) -> Words:
-        """Return each pixel from the latest scene in which it is clear.
+    ) -> tuple[Words, NDArray[np.bool_]]:
+        """Return each pixel from the latest scene in which it is clear, and where any scene is early enough.
 
         With `before_shown`, that scene must be of an earlier day than the one that a capture shows there.
         Specks that may be cloud leave a hole: if they are ground, an older scene would show an old change.
@@ -137,17 +170,18 @@ class Imagery:
         """
         picture, is_open = blank(grid), np.ones((grid.height, grid.width), np.bool_)
         before_s = np.full(picture.shape, np.nan if before_shown else np.inf)
+        has_past = np.zeros(picture.shape, np.bool_)
         for date_s, scene, layer in self._layers(grid, time_s):
-            clear = without_clouds(layer)
+            has_past |= date_s < before_s
+            clear = without(layer, scene.cloud_in(layer))
             if (settled := is_open & (date_s < before_s) & (clear != 0)).any():
                 scene.check_infrared()
                 clear *= ~scene.blends_cloud(grid)
                 np.copyto(picture, self._comparable(scene, grid, clear, settled, present_s), where=settled)
-            midnight_s = date_s - (self._epoch_s + date_s) % 86_400
-            before_s[layer.has_data & np.isnan(before_s)] = min(midnight_s, date_s - _OVERFLIGHT_S)
+            before_s[layer.has_data & np.isnan(before_s)] = self._day_before_s(date_s)
             if not (is_open := is_open & ~settled).any():
                 break
-        return picture
+        return picture, has_past
 
     def _comparable(
         self, scene: Scene, grid: Grid, words: Words, wanted: NDArray[np.bool_], present_s: float | None

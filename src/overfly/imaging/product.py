@@ -7,14 +7,12 @@ from typing import Any
 
 import msgspec
 import tifffile
-from msgspec.structs import astuple
 from numpy.typing import NDArray
 
 from overfly.imaging.feature_collection import read_provenance
 from overfly.imaging.provenance import Provenance
 from overfly.model.errors import InputError
-from overfly.model.job import Sight
-from overfly.model.job_format import GEOJSON, MAX_STEPS, product_type
+from overfly.model.job_format import GEOJSON, product_type
 
 HEAD_BYTES = 4 << 20
 """How many bytes from the start of a product `describe` and `quicklook` need.
@@ -33,21 +31,6 @@ def describe(product: bytes) -> Provenance:
             return msgspec.json.decode(tiff.pages.first.description, type=Provenance)
     except (ValueError, IndexError, struct.error, msgspec.DecodeError) as error:
         raise _not_a_product(error) from error
-
-
-def captures_in(product: bytes) -> tuple[Sight, ...]:
-    """Return what a product says of its captures and its job does not, or nothing if that cannot be read."""
-    try:
-        shown = describe(product)
-        pixels = None if shown.is_detections else (*astuple(shown.bounds), shown.width, shown.height)
-        captures = [
-            {"lat": it.lat, "lon": it.lon, "times_s": [it.time_s], "pixels": pixels, "margin": it.margin}
-            | {"view": None if it.margin else (it.off_nadir_deg, it.azimuth_deg), "withheld": it.withheld}
-            for it in shown.shots[:MAX_STEPS]
-        ]
-        return msgspec.convert(captures, tuple[Sight, ...])
-    except Exception:  # Its maker may have been taken over. That must not cost the site that reads it.
-        return ()
 
 
 def smallest_image(product: bytes) -> NDArray[Any]:

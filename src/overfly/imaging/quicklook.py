@@ -11,9 +11,9 @@ import shapely
 from numpy.typing import NDArray
 from PIL import Image, ImageDraw, ImageFont
 
+from overfly.imaging.change_bands import GAINED, LOST, VEGETATION_CHANGE
 from overfly.imaging.feature_collection import read_features
 from overfly.imaging.grid import KM_PER_DEG
-from overfly.imaging.operations import GAINED, LOST, VEGETATION_CHANGE
 from overfly.imaging.product import describe, smallest_image
 from overfly.imaging.provenance import Provenance
 from overfly.imaging.raster import NEAR_INFRARED, has_data
@@ -82,7 +82,8 @@ def _png(image: Image.Image) -> bytes:
 
 def _image(product: bytes, about: Provenance, size: tuple[int, int]) -> _Drawing:
     values = smallest_image(product)
-    shown = has_data(values, math.nan if about.nodata is None else float(about.nodata))
+    measures = values[:, :, :4] if about.bands[3:4] == (VEGETATION_CHANGE,) else values
+    shown = has_data(measures, math.nan if about.nodata is None else float(about.nodata))
     keys: list[tuple[_Colour | None, str]] = []
     if about.bands[:3] != ("red", "green", "blue") or about.data_type != "uint8":
         title, measured = about.bands[0], values[:, :, 0] * about.scales[0] + about.offsets[0]
@@ -94,7 +95,7 @@ def _image(product: bytes, about: Provenance, size: tuple[int, int]) -> _Drawing
             values[:, :, :3] * np.clip(_BRIGHT / max(highlights, 1), 1, _MOST_GAIN),
         )
     else:
-        title, colours = about.bands[-1], values[:, :, :3]
+        title, colours = about.bands[:4][-1], values[:, :, :3]
         if title == VEGETATION_CHANGE:
             keys = [(GAINED, "more vegetation"), (LOST, "less"), (_GREY, "no change")]
     picture = Image.fromarray(np.dstack([colours.clip(0, 255), 255 * shown]).astype(np.uint8))

@@ -10,7 +10,7 @@ from msgspec import Struct
 from numpy.typing import DTypeLike, NDArray
 
 from overfly.imaging.grid import Bounds, Grid
-from overfly.model.job import Baselines, Earlier, Outline
+from overfly.model.job import Outline
 
 BANDS = 4
 FULL_REFLECTANCE = 400
@@ -34,18 +34,12 @@ class Shot(Struct, frozen=True, omit_defaults=True):
     azimuth_deg: float
     outline: Outline = ()
     baseline_s: float | None = None
-    baselines: Baselines = ()
+    before_baseline: bool = False
     """These two and `outline` are those of the capture's `Step`."""
     cloud_percent: float | None = None
     """What the mask finds in the capture. It is noted on board if the fleet has `[weather]`, and there is daylight."""
     data_share: float | None = None
     """The share of the ordered ground that `cloud_percent` is of, if the fleet's scenes do not cover all of it."""
-    earlier: Earlier | None = None
-    """As in the capture's `Step`."""
-    margin: int | None = None
-    """As in `Sight`. The product of a `change` notes it, if the capture has `earlier`."""
-    withheld: str = ""
-    """As in `Sight`, and noted with `margin`. See `withheld.py`."""
 
 
 class Band(Struct, frozen=True, array_like=True):
@@ -57,6 +51,7 @@ class Band(Struct, frozen=True, array_like=True):
 
 
 _REFLECTANCES = tuple(Band(name, 1 / FULL_REFLECTANCE) for name in ("red", "green", "blue", NEAR_INFRARED))
+QUALITY = Band("quality")
 _COLOURS = Band("red"), Band("green"), Band("blue")
 
 
@@ -109,6 +104,8 @@ class Raster(Struct, frozen=True):
     """Any other measure is the fourth band times `scale`, plus `offset`."""
     enlarged_from_deg: tuple[float, ...] = ()
     """Its `grains_deg`, if it was made of larger pixels than its own. Overfly fills this in where it matters."""
+    quality: NDArray[np.uint8] | None = None
+    """Why each pixel of a `change` has no data. Only a product keeps this, as its fifth band."""
 
     @property
     def grains_deg(self) -> dict[Shot, float]:
@@ -133,6 +130,8 @@ class Raster(Struct, frozen=True):
         """The same pixels, with what each band means."""
         is_natural = self.measure == NEAR_INFRARED
         bands = _REFLECTANCES if is_natural else (*_COLOURS, Band(self.measure, self.scale, self.offset))
+        if self.quality is not None:
+            return Layers(np.dstack([self.pixels, self.quality]), self.grid, (*bands, QUALITY), 0, self.shots)
         return Layers(self.pixels, self.grid, bands, 0, self.shots)
 
     @property

@@ -4,7 +4,8 @@ from collections.abc import Iterable
 from functools import cache
 from typing import TYPE_CHECKING
 
-from overfly.imaging.operations import Operation, change, cloud_mask, mosaic, orthorectify
+from overfly.imaging.change import change
+from overfly.imaging.operations import Operation, cloud_mask, mosaic, orthorectify
 from overfly.model.errors import InputError
 
 if TYPE_CHECKING:

@@ -14,6 +14,13 @@ def as_shares(is_whole: NDArray[np.bool_]) -> Words:
     return np.ascontiguousarray(np.where(is_whole, np.uint32(0xFFFFFFFF), np.uint32(0x01010101)))
 
 
+def shared_part(means: Words, shares: Words) -> Words:
+    """Return the mean of each pixel's shared ground, given that of a picture which is 1 on all other ground."""
+    mean, share = (as_pixels(it).astype(np.int32) - 1 for it in (means, shares))
+    part = (1 + mean * 254 / np.maximum(share, 1)).round().clip(1, 255).astype(np.uint8)
+    return np.asarray(part.view(np.uint32)[..., 0])
+
+
 def whole_past(present: Words, now: Words, then: Words, shares: Words) -> Words:
     """Return the past of `present`, given two means that differ only by a share of each pixel's ground."""
     base, new, old, share = (as_pixels(it).astype(np.int32) for it in (present, now, then, shares))

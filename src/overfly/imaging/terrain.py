@@ -15,11 +15,12 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
+from overfly.imaging.camera import Sky
 from overfly.imaging.coasts import Axis, draw_land
 from overfly.imaging.grid import Grid
 from overfly.imaging.noise import BILLOW, HEIGHT, MOISTURE, SLOPE, level, sample, scramble, texel
 from overfly.imaging.packed import clamp, gather, in_vectors, mix, spread
-from overfly.imaging.raster import Words, as_pixels, blank
+from overfly.imaging.raster import Words, blank
 
 CROP_LOG2_S = 23
 """A field keeps its crop for 2**23 s, or 97 days. Each field has its own calendar."""
@@ -69,6 +70,8 @@ _DARK = int.from_bytes((6, 8, 16, 4), "little")
 class Terrain:
     """The synthetic Earth that captures show, unless the fleet file has its own `imagery`."""
 
+    states_cloud = False
+
     def seen(self, grid: Grid, time_s: float) -> Words:
         return _render(grid, time_s, cloudy=True)
 
@@ -85,9 +88,11 @@ class Terrain:
     def patched(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
         return np.zeros((grid.height, grid.width), np.bool_)
 
-    def hidden(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
-        """Cloud adds to blue, and its shadow does not."""
-        return as_pixels(self.seen(grid, time_s))[..., 2] > as_pixels(self.cloudless(grid, time_s))[..., 2]
+    def sky(self, grid: Grid, time_s: float) -> NDArray[np.uint8]:
+        return np.full((grid.height, grid.width), Sky.UNSTATED, np.uint8)
+
+    def covers(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
+        return np.ones((grid.height, grid.width), np.bool_)
 
     def as_of_s(self, time_s: float) -> float:
         return time_s

@@ -1,4 +1,4 @@
-"""The vegetation index, NDVI, and when a difference in it can be told from noise, haze and the blur of resampling."""
+"""The vegetation index, NDVI, and when a difference in it can be told from noise and the blur of resampling."""
 
 from itertools import product
 from typing import Any
@@ -8,7 +8,7 @@ from numba import njit
 from numpy.typing import NDArray
 
 from overfly.imaging.packed import band
-from overfly.imaging.raster import FULL_REFLECTANCE, Words, as_pixels
+from overfly.imaging.raster import Words, as_pixels
 
 CHANGE_THRESHOLD = 32
 """The least change of the vegetation index that is marked, in 256ths."""
@@ -16,8 +16,6 @@ _LEAST_BLURRED = CHANGE_THRESHOLD * 3 // 4
 """What must be left of a change after blurring, which weakens the edge of a real one. See `journal/change.md`."""
 _NOISE = 2
 """By how many counts rounding and the light in a shadow may shift a band. That matters only on dark ground."""
-_DIMMEST_CLOUD = FULL_REFLECTANCE // 2
-"""Haze that was thick enough to hide the ground would have at least so many counts in each band."""
 _BLOCK = 512
 """Blurring takes much memory, so it goes over about so many rows and columns at a time."""
 
@@ -40,23 +38,6 @@ def _at_most(word: int, way: int) -> int:
     """Return the highest `vegetation` that noise could hide in a pixel, or with a `way` of -1 the lowest."""
     red, infrared = max(band(word, 0) - way * _NOISE, 0), max(band(word, 3) + way * _NOISE, 0)
     return int(256 * max(infrared - red, 0) // max(infrared + red, 1))
-
-
-@njit(cache=True)
-def may_be_haze(greener: int, paler: int) -> bool:
-    """Return whether the pixel with less `vegetation` looks, in every band, like the other one under haze.
-
-    Haze takes each band the same share of the way to the white of a cloud, and red tells that share.
-    Bluish haze adds more to green and blue, but none adds more to near infrared than to red.
-    """
-    red = band(greener, 0)
-    added = band(paler, 0) - red
-    share = added / max(_DIMMEST_CLOUD - red, 1)
-    for number in range(1, 4):
-        clear = band(greener, number)
-        if band(paler, number) - clear < min(share * (_DIMMEST_CLOUD - clear), added) - _NOISE:
-            return False
-    return bool(band(paler, 3) - band(greener, 3) <= added + _NOISE)
 
 
 def unresolved(

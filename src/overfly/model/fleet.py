@@ -315,6 +315,15 @@ class Capabilities(Struct, frozen=True):
     """
 
 
+class CloudMask(Table, frozen=True):
+    """The band in which a scene marks its cloud."""
+
+    band: Annotated[int, Meta(ge=1, le=1000)]
+    """Its number, counted from 1."""
+    values: Annotated[tuple[Annotated[int, Meta(ge=0, le=2**24)], ...], Meta(max_length=1000)] = ()
+    """The values that stand for cloud, such as `[8, 9, 10]` in Sentinel-2's SCL. By default all but 0 do."""
+
+
 class SceneKeys(Table, frozen=True):
     """How to read some of the user's scenes. Each key that is given comes before what the files themselves say."""
 
@@ -326,6 +335,8 @@ class SceneKeys(Table, frozen=True):
     offset: Annotated[float, Meta(ge=-1, le=1)] | None = None
     """A reflectance is the stored value times `scale`, plus `offset`."""
     date: Annotated[dt.date, Meta(description="a date without quotes, such as 2026-06-30")] | None = None
+    cloud: Literal["none"] | CloudMask | None = None
+    """`"none"` for a scene without cloud, or the band that marks it. Otherwise cloud is guessed from the colours."""
 
     def names(self, file: str) -> bool:
         return fnmatchcase(file, self.files.replace("[", "[[]"))

@@ -2,11 +2,9 @@
 
 from typing import Literal, get_args
 
-from msgspec.structs import replace
-
 from overfly.model.codec import Extensible, known_fields
 from overfly.model.fleet import Fleet
-from overfly.model.job import CAPTURE, CLOUD_MASK, Job, JobRecord, Sight, Step
+from overfly.model.job import CAPTURE, Job, JobRecord, Step
 from overfly.model.messages import Run
 from overfly.model.plan import FlightNote, Plan, Point
 
@@ -85,30 +83,15 @@ class JobHistory(Extensible, frozen=True):
     If the product that was delivered came from an earlier plan, its steps are here, without their transfers.
     """
     transfers: tuple[PlannedTransfer, ...]
-    captures: tuple[Sight, ...] = ()
-    """What a delivered product says of its captures: when each was really taken, and in what pixels it shows."""
 
     @property
     def is_thinned(self) -> bool:
         return bool(self.job.steps) and self.job.steps[-1].op == CAPTURE
 
-    @property
-    def sights(self) -> tuple[Sight, ...]:
-        """`captures`, with the size of each that went through just the steps of an ordered mosaic."""
-        job, sizes_mb = self.job, dict[tuple[float, float], float]()
-        if self.captures and job.steps and not self.is_thinned and job.step[job.product].op == "mosaic":
-            steps = [job.step[name] for name in job.step[job.product].inputs]
-            for op in ("orthorectify", CLOUD_MASK):
-                steps = [job.step[it.inputs[0]] for it in steps if it.op == op and len(it.inputs) == 1]
-            sizes_mb = {(it.lat, it.lon): it.size_mb for it in steps if it.op == CAPTURE}
-        if len(sizes_mb) != len(self.captures):
-            return self.captures
-        return tuple(replace(it, size_mb=sizes_mb.get((it.lat, it.lon))) for it in self.captures)
-
     def thinned(self) -> "JobHistory":
         """Return what is kept once the job has expired: its record, and where and when its product was captured.
 
-        A later `change` looks back to those captures, and to what they looked back to, however long ago that was.
+        A later `change` looks back to those captures, however long ago that was.
         """
         captures = [task for task in self.tasks if task.op == CAPTURE and self.record.delivery]
         targets = (self.job.step[task.step] for task in captures)
@@ -118,8 +101,6 @@ class JobHistory(Extensible, frozen=True):
                 CAPTURE,
                 lat=step.lat,
                 lon=step.lon,
-                baseline_s=step.baseline_s,
-                earlier=step.earlier,
                 outline=step.outline,
             )
             for step in targets
@@ -127,7 +108,7 @@ class JobHistory(Extensible, frozen=True):
         tasks = tuple(
             PlacedStep(t.step, t.attempt, CAPTURE, t.node, t.start_s, t.end_s, 0, None) for t in captures
         )
-        return JobHistory(self.record, Job(self.job.key, steps), (), tasks, (), self.sights)
+        return JobHistory(self.record, Job(self.job.key, steps), (), tasks, ())
 
 
 def placed_steps(plan: Plan, runs: tuple[Run, ...], fleet: Fleet) -> tuple[PlacedStep, ...]:

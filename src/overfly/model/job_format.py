@@ -33,13 +33,10 @@ from overfly.model.job import (
     CAPTURE,
     CLOUD_MASK,
     DOWNLINK,
-    Earlier,
     IfCloudy,
     Job,
-    Moment,
     PastTime,
     Ring,
-    Sight,
     Start,
     Step,
     beside,
@@ -58,22 +55,10 @@ MAX_VALUES = 20_000
 """The most JSON values in a request body. The cost of validation depends more on this count than on the size."""
 MAX_OUTLINE_POSITIONS = 1024
 """The most positions in a capture's outline, which goes up to the satellite with each command."""
-MAX_BASELINES = 9
-"""A tile lies over at most so many tiles of an order."""
-MAX_LOOKS = 64
-"""The most earlier captures that go up to the satellite with one capture."""
-MAX_SIGHT_POSITIONS = MAX_OUTLINE_POSITIONS + 4 * MAX_LOOKS
-"""The most positions in all the outlines of those."""
 MIN_OUTLINE_DEG, OUTLINE_REACH_DEG = 0.00015, 0.1
 """The least width and height of an outline, and how far it may lie from its tile's centre, in degrees of latitude."""
 GEOTIFF, GEOJSON = "image/tiff", "application/geo+json"
 _RINGS = "a list of rings, each a list of three or more positions: [longitude, latitude]"
-_BASELINES = Meta(
-    max_length=MAX_BASELINES, description=f"a list of at most {MAX_BASELINES} tiles: [lat, lon, mission time]"
-)
-_LOOKS = Meta(
-    max_length=MAX_LOOKS, description=f"a list of at most {MAX_LOOKS} tiles: [lat, lon, mission time]"
-)
 _NAME = f"printable text of 1 to {MAX_NAME_CHARS} characters"
 _Name = Annotated[str, Meta(description=_NAME)]
 _WINDOW = 'two times with their zones, such as ["2027-01-04T09:00:00Z", "2027-01-04T12:00:00Z"]'
@@ -118,29 +103,6 @@ class _StepJson(Struct, frozen=True):
             raise ValueError(f"`id` must be {_NAME}, not {shown(self.id)}")
 
 
-class _EarlierJson(Table, frozen=True):
-    looks: Annotated[tuple[tuple[Latitude, Longitude, PastTime], ...], _LOOKS]
-    """Up to 64 earlier captures of tiles, each as `[lat, lon, time]`. The first of a series has none."""
-    first_s: PastTime | None = None
-    """The baseline of what they covered and none saw, if no sight gives one, and it is not the past imagery."""
-    boxes: tuple[tuple[Longitude, Latitude, Longitude, Latitude], ...] = ()
-    """For each look, the `[west, south, east, north]` that it covered. With these, `first_s` holds outside them too."""
-    sights: Annotated[tuple[Sight, ...], Meta(max_length=MAX_LOOKS)] = ()
-    """What decides the ground that each look saw. A look without one is judged as if it were this job's."""
-    elsewhere: Moment | None = None
-    """The baseline of what none of them covered, if that is not the capture's own."""
-
-    def __post_init__(self) -> None:
-        if sum(len(ring) for sight in self.sights for ring in sight.outline) > MAX_SIGHT_POSITIONS:
-            raise ValueError(
-                f"the outlines of `sights` may have {MAX_SIGHT_POSITIONS} positions; simplify them"
-            )
-        if len(self.boxes) not in (0, len(self.looks)) or any(box[1] >= box[3] for box in self.boxes):
-            raise ValueError(
-                "`boxes` must have one [west, south, east, north] for each of `looks`, or be left out"
-            )
-
-
 class _CaptureJson(Table, frozen=True):
     """A capture. Each field is passed on to the `Step` field of the same name."""
 
@@ -166,10 +128,8 @@ class _CaptureJson(Table, frozen=True):
     """
     baseline_s: PastTime | None = None
     """The mission time, which may be negative, with which `change` compares this capture."""
-    baselines: Annotated[tuple[tuple[Latitude, Longitude, PastTime], ...], _BASELINES] = ()
-    """Up to nine tiles within which another such time holds, each as `[lat, lon, time]`. Later ones lie on top."""
-    earlier: _EarlierJson | None = None
-    """Earlier captures. Within their tiles, `change` compares each pixel with the last of them that saw it."""
+    before_baseline: bool = False
+    """Whether `change` goes back from `baseline_s` by a month or a scene, as it otherwise does from the capture."""
     inputs: Annotated[tuple[object, ...], Meta(description="left out")] = ()
     """A capture has none."""
 
@@ -347,8 +307,6 @@ def _parse_step(raw: object, place: str, fleet: Fleet | None) -> Step:
     fields = msgspec.structs.asdict(convert(raw, kind, place))
     if window := fields.get("window"):
         fields["window"] = _parse_window(window, place)
-    if earlier := fields.get("earlier"):
-        fields["earlier"] = Earlier(**msgspec.structs.asdict(earlier))
     return Step(**fields)
 
 
@@ -446,18 +404,12 @@ def _step_to_json(step: Step) -> dict[str, object]:
     numbers = {name: float(value) for name in names if (value := getattr(step, name)) is not None}
     window = {"window": [time.isoformat() for time in step.window]} if step.window else {}
     rings = [[[lon + 0.0, lat + 0.0] for lon, lat in ring] for ring in step.outline]
-    tiles = [[number + 0.0 for number in tile] for tile in step.baselines]
-    lists = {name: value for name, value in (("outline", rings), ("baselines", tiles)) if value}
-    earlier = {"earlier": _earlier_to_json(step.earlier)} if step.earlier else {}
-    return {"id": step.id, "op": step.op, **numbers, **window, **lists, **earlier}
-
-
-def _earlier_to_json(earlier: Earlier) -> dict[str, object]:
-    first = {} if earlier.first_s is None else {"first_s": earlier.first_s + 0.0}
-    boxes = {"boxes": [[edge + 0.0 for edge in box] for box in earlier.boxes]} if earlier.boxes else {}
-    given = {name: value for name in ("sights", "elsewhere") if (value := getattr(earlier, name))}
-    looks = [[number + 0.0 for number in look] for look in earlier.looks]
-    return {"looks": looks, **first, **boxes, **msgspec.json.decode(msgspec.json.encode(given))}
+    given = {
+        name: value
+        for name, value in (("outline", rings), ("before_baseline", step.before_baseline))
+        if value
+    }
+    return {"id": step.id, "op": step.op, **numbers, **window, **given}
 
 
 def planned_type(job: Job, fleet: Fleet) -> str | None:

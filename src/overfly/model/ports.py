@@ -442,6 +442,9 @@ class Computer(Protocol):
     def operations(self, time_s: float) -> dict[str, OpCost]:
         """Return the figures of each operation, by the fleet file that holds at a time."""
 
+    def cloud_in(self, capture: bytes) -> float:
+        """Return the share of a capture that is cloud, in per cent."""
+
     def most_bytes(self, planned_mb: float) -> float:
         """Return the most real bytes that it reads, or writes, for a step whose plan expects `planned_mb`."""
 

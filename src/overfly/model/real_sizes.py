@@ -40,13 +40,13 @@ def output_bytes(settings: Settings, size_mb: float) -> int:
     return math.ceil(1e6 * size_mb / settings.byte_scale)
 
 
-def product_bytes(settings: Settings, size_mb: float) -> int:
+def product_bytes(settings: Settings, size_mb: float, op: str = "mosaic") -> int:
     """Return how many real bytes to allow for a product.
 
     Overviews add a third. Each image is padded to whole tiles along two edges, which makes one that is just over a
-    tile four times as large.
+    tile four times as large. The product of the operation `change` has a fifth band.
     """
-    image_bytes = output_bytes(settings, size_mb)
+    image_bytes = output_bytes(settings, size_mb * (1.25 if op == "change" else 1))
     growth = 4.5 if image_bytes > _TILE_PIXELS else 2
     padded_bytes = 4 / 3 * image_bytes + _EDGE_BYTES * math.sqrt(image_bytes) + _CORNER_BYTES
     return _HEADER_BYTES + math.ceil(min(growth * image_bytes, padded_bytes))

@@ -5,8 +5,6 @@
 - A part whose outlines are too intricate for one job is halved again, even within a tile.
 """
 
-import hashlib
-import json
 import math
 from collections.abc import Iterable, Iterator
 
@@ -51,10 +49,6 @@ class Cut(Extensible, frozen=True):
     def share(self) -> float:
         """How much the camera reads out, in whole tiles."""
         return sum(tile.share for tile in self.tiles)
-
-    @property
-    def tiles_hash(self) -> str:
-        return hashlib.sha256(json.dumps(self.tiles).encode()).hexdigest()[:16]
 
 
 def cut_into_parts(shapes: list[BaseGeometry], tile_mb: float = TILE_MB) -> list[Cut]:

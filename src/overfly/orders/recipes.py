@@ -6,7 +6,6 @@ Every recipe captures each tile, masks its clouds and rectifies it, and then joi
 import secrets
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import datetime
-from functools import partial
 from typing import TYPE_CHECKING, Literal
 
 from msgspec import Struct
@@ -16,10 +15,8 @@ from overfly.model.codec import Extensible
 from overfly.model.errors import InputError
 from overfly.model.fields import suggestion
 from overfly.model.history import JobHistory
-from overfly.model.job import CAPTURE, CLOUD_MASK, DOWNLINK, Earlier, IfCloudy, Job, Sight, Start, Step
+from overfly.model.job import CAPTURE, CLOUD_MASK, DOWNLINK, IfCloudy, Job, Start, Step
 from overfly.model.job_format import DAYLIGHT_DEG, DEFAULT_DEADLINE_S
-from overfly.orders.looks import Look as Look
-from overfly.orders.looks import gathered, looks_of, remoteness, shared_out
 
 if TYPE_CHECKING:
     from overfly.orders.areas import Tile
@@ -75,30 +72,16 @@ class Terms(Extensible, frozen=True, kw_only=True):
     tile_mb: float = TILE_MB
     """The size of a capture of a whole tile. One of a part of a tile is smaller in proportion."""
     baseline_s: float | None = None
-    earlier: tuple[Look, ...] = ()
-    """The captures of earlier products. `baseline_s` then holds only for the ground that they could not see."""
-    sights: tuple[Sight, ...] = ()
-    """What decides the ground that each of those saw. `since` fills these in."""
-
-    @property
-    def looks(self) -> dict[Look, Sight | None]:
-        given = Earlier(self.earlier, sights=self.sights)
-        return {Look(*look): sight for look, sight in given.sight_of.items()}
+    """The mission time with which a `change` compares. A standing order without one gets it at its first period."""
+    before_baseline: bool = False
+    """Whether a `change` goes back from `baseline_s` by a month or a scene, as it otherwise does from its capture."""
 
     def since(self, histories: Sequence[JobHistory]) -> "Terms":
-        """Return these terms for a `change` that looks back to some delivered jobs, and to all that those did."""
-        steps = (step for history in histories for step in history.job.steps)
-        firsts_s = (step.earlier.first_s if step.earlier else step.baseline_s for step in steps)
-        first_s = min((time_s for time_s in firsts_s if time_s is not None), default=None)
-        looks = {look: sight for history in histories for look, sight in looks_of(history).items()}
-        return replace(self, baseline_s=first_s).with_looks(looks)
-
-    def with_looks(self, looks: Mapping[Look, Sight | None]) -> "Terms":
-        return replace(self, earlier=tuple(sorted(looks)), sights=gathered(looks))
-
-    def baseline_of(self, tile: "Tile") -> float | None:
-        """Return the time that `change` looks back to where no earlier capture lies: the latest of the nearest."""
-        return min(self.earlier, key=partial(remoteness, tile)).time_s if self.earlier else self.baseline_s
+        """Return these terms for a `change` whose baseline is the first capture of some delivered jobs."""
+        times_s = [task.start_s for history in histories for task in history.tasks if task.op == CAPTURE]
+        if not times_s:
+            raise InputError("that product's history does not say when it was captured; give a time instead")
+        return replace(self, baseline_s=round(min(times_s), 3), before_baseline=False)
 
 
 DEFAULT_TERMS = Terms()
@@ -135,15 +118,15 @@ def job_over(tiles: Iterable["Tile"], recipe: str, terms: Terms) -> Job:
         window=terms.window,
         max_off_nadir_deg=terms.max_off_nadir_deg,
         max_cloud_percent=terms.max_cloud_percent,
+        baseline_s=terms.baseline_s,
+        before_baseline=terms.before_baseline,
     )
-    tiles = list(tiles)
-    for number, (tile, earlier) in enumerate(zip(tiles, shared_out(terms.looks, tiles), strict=True)):
-        placed = replace(
-            capture, id=f"cap{number}", size_mb=terms.tile_mb * round(tile.share, 12), **tile._asdict()
+    for number, tile in enumerate(tiles):
+        steps.append(
+            replace(
+                capture, id=f"cap{number}", size_mb=terms.tile_mb * round(tile.share, 12), **tile._asdict()
+            )
         )
-        # Any `change` may turn out to be the first of a series.
-        its = replace(earlier, first_s=terms.baseline_s) if earlier.looks or recipe == "change" else None
-        steps.append(replace(placed, baseline_s=terms.baseline_of(tile), earlier=its))
         for name, op in _FOR_EACH_TILE.items():
             steps.append(Step(f"{name}{number}", op, (steps[-1].id,)))
         ends.append(steps[-1].id)

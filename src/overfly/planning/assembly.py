@@ -130,10 +130,9 @@ def _tasks(draft: Draft, revision: int, residual: ResidualPlan | None) -> dict[s
                 window_end_s,
                 step.outline,
                 step.baseline_s,
-                step.baselines,
-                step.max_off_nadir_deg,
-                placed.shared_aim,
-                step.earlier,
+                max_off_nadir_deg=step.max_off_nadir_deg,
+                shared_aim=placed.shared_aim,
+                before_baseline=step.before_baseline,
             )
             if step.op == CAPTURE
             else None,

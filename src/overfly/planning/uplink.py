@@ -146,11 +146,7 @@ def _command_bytes(duty: Task | Transfer) -> int:
         return _HOP_BYTES * (1 + len(duty.route))
     if (target := duty.target) is None:
         return _TASK_BYTES
-    looks = len(target.baselines) + len(target.earlier.looks if target.earlier else ())
-    sights = target.earlier.sights if target.earlier else ()
-    positions = sum(map(len, target.outline)) + 2 * looks
-    positions += sum(8 + len(sight.times_s) + sum(map(len, sight.outline)) for sight in sights)
-    return _TASK_BYTES + _POSITION_BYTES * positions
+    return _TASK_BYTES + _POSITION_BYTES * sum(map(len, target.outline))
 
 
 def _sends(draft: Draft, way: CommandRoute) -> Iterator[_Send]:

@@ -313,10 +313,8 @@ class Camera:
         assert target is not None
         view = self._sky.view(self._host.name, target.lat, target.lon, start_s)
         tilt_deg, azimuth_deg = round(view.off_nadir_deg, 2), round(view.azimuth_deg, 2)
-        name, framing = self._host.name, (target.outline, target.baseline_s, target.baselines)
-        return Shot(
-            name, target.lat, target.lon, start_s, tilt_deg, azimuth_deg, *framing, earlier=target.earlier
-        )
+        name, framing = self._host.name, (target.outline, target.baseline_s, target.before_baseline)
+        return Shot(name, target.lat, target.lon, start_s, tilt_deg, azimuth_deg, *framing)
 
 
 class Processor:

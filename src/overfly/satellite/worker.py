@@ -17,7 +17,6 @@ from overfly.dtn.agent import Agent
 from overfly.dtn.hold_ups import log_hold_up
 from overfly.dtn.index import Held, holdings_of
 from overfly.dtn.proofs import Maker
-from overfly.imaging.imager import cloud_in
 from overfly.imaging.registry import BUILT_IN
 from overfly.model.bundles import Piece, SourceRoute
 from overfly.model.errors import OverflyError, SceneUnreadable
@@ -84,7 +83,7 @@ class Worker(Agent):
     ) -> None:
         super().__init__(host, fleet, contacts)
         count = fleet.capabilities[host.name].processors
-        self._battery = battery
+        self._battery, self._computer = battery, host.computer
         self._supply = Supply(host, self._battery, self)
         self._processors = Processors(host, Processor(host, fleet, self.store, self._supply, self), count)
         self._assignments: dict[str, Assignment] = {}
@@ -349,7 +348,7 @@ class Worker(Agent):
     def passes_cloud_limit(self, task: Task, capture: bytes) -> bool:
         limit = self._command_of(task).cloud_limits.get(task.output.step)
         try:
-            if limit is None or (percent := cloud_in(capture)) <= limit.most_percent:
+            if limit is None or (percent := self._computer.cloud_in(capture)) <= limit.most_percent:
                 return True
         except OverflyError as error:
             self.failed(task, error)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from overfly.api.access import holder_of
 from overfly.api.description import Call
 from overfly.api.replies import as_json, refuse_other_parameters
-from overfly.desk import progress
+from overfly.desk import progress, series
 from overfly.desk.books import area_key
 from overfly.desk.desk import Desk
 from overfly.desk.periods import due_period, open_periods
@@ -95,6 +95,7 @@ def standing_routes(desk: Desk) -> APIRouter:
             old, now = await _up_to_date(desk, key, request)
             new, cuts = await _edited(desk, old, changes, now, who)
             put = {area_key(new): codec.encode(cuts)} if cuts and cuts != await books.area(old) else {}
+            new = series.with_series(old, new, has_other_area=bool(put))
             await requests.require_waiting(request)
             if await books.swap((old, new), put=put, payer=who if put else None):
                 return as_json(200, new)
@@ -189,6 +190,7 @@ async def _edited(
         "zone": None if is_offset(old.zone) and changes.get("starts") else old.zone,
         "paused": old.status == "paused",
         "width_km": old.width_km,
+        "before_baseline": old.terms.before_baseline and "baseline_s" not in changes,
     }
     asked = _read(msgspec.to_builtins(codec.known_fields(old.terms) | kept) | changes)
     terms = replace(old.terms, **codec.known_fields(requests.terms_of(desk, asked)))

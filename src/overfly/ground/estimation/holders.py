@@ -23,7 +23,7 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.clocks import TOLERATED_S
 from overfly.ground.network.messages import StationReport
 from overfly.model.fleet import GROUND
-from overfly.model.job import Delivery, Sight
+from overfly.model.job import Delivery
 from overfly.model.messages import Holding, Telemetry
 from overfly.model.plan import Output, Task, Transfer
 
@@ -242,12 +242,6 @@ def product_at_two(reports: Iterable[StationReport]) -> Delivery | None:
         if len(sites := tuple(site for site, other in wholes if other == delivery)) >= 2:
             return replace(delivery, sites=sites)
     return None
-
-
-def captures_of(delivery: Delivery, reports: Iterable[StationReport]) -> tuple[Sight, ...]:
-    """Return what the sites have read in a product about its captures."""
-    arrivals = (a for r in reports for a in r.arrivals if a.whole and a.whole.sha256 == delivery.sha256)
-    return next((arrival.captures for arrival in arrivals), ())
 
 
 def _pieces_in(reports: Iterable[StationReport]) -> dict[Output, set[int]]:

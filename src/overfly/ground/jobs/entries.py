@@ -8,7 +8,6 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from overfly.ground.estimation.fleet_state import FleetState
-from overfly.ground.estimation.holders import captures_of
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs import actions as act
 from overfly.ground.jobs.attempts import Attempts
@@ -97,9 +96,6 @@ class Entries:
         if has_details:
             history = live.history(record, self._telemetry.runs(), self._state.fleet)
             history = replace(history, tasks=tuple(map(self._as_flown, history.tasks)))
-            if record.delivery:
-                reports = self._telemetry.holders.stations.values()
-                history = replace(history, captures=captures_of(record.delivery, reports))
             if record.delivery and (spent_s := time_spent_s(history, ended_s)):
                 history = replace(history, record=replace(record, spent_s=spent_s))
         else:

@@ -108,7 +108,7 @@ class Revival:
             unplanned = replace(task, output=replace(task.output, attempt=NO_ATTEMPT), inputs=inputs)
             earlier = attempts.get(step, task if inputs == task.inputs else None) or unplanned
             if earlier.target and task.target:
-                target = replace(earlier.target, outline=task.target.outline, earlier=task.target.earlier)
+                target = replace(earlier.target, outline=task.target.outline)
                 earlier = replace(earlier, target=target)
             tasks[step] = earlier
         outputs = {task.output for task in tasks.values()}
@@ -145,7 +145,7 @@ class Revival:
 
 def without_outline(task: Task) -> Task:
     """Return `task` as the records keep it once it has left the plan. `Revival.with_attempts` puts the rest back."""
-    return replace(task, target=replace(task.target, outline=(), earlier=None)) if task.target else task
+    return replace(task, target=replace(task.target, outline=())) if task.target else task
 
 
 def _lineage(output: Output, tasks: dict[Output, Task]) -> set[Output]:

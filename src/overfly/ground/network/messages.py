@@ -14,7 +14,7 @@ from overfly.model.cloud_forecast import CloudForecast
 from overfly.model.codec import Extensible
 from overfly.model.denial import Denial
 from overfly.model.identity import FIRST_ERA, Era, JobId
-from overfly.model.job import Answer, Delivery, Job, Sight
+from overfly.model.job import Answer, Delivery, Job
 from overfly.model.messages import Holding, MissedContact, NewVersions, Telecommand, Telemetry, Unbacked
 from overfly.model.outage import PlannedOutage
 from overfly.model.plan import BookedPass, Output
@@ -314,8 +314,6 @@ class Arrival(Extensible, frozen=True, array_like=True):
     count: int
     whole: Delivery | None
     """The output's checksum and size as a `Delivery`, if the station is a product site and has every piece."""
-    captures: tuple[Sight, ...] = ()
-    """What a whole product says of its captures."""
 
 
 class StationReport(codec.Message, frozen=True):

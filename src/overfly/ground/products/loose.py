@@ -10,10 +10,9 @@ from dataclasses import dataclass, field
 from overfly.dtn.index import Held
 from overfly.dtn.store import Store
 from overfly.ground.products.parts import is_same, output_of
-from overfly.imaging.product import HEAD_BYTES, captures_in
 from overfly.model.fleet import Settings
 from overfly.model.future import spawn
-from overfly.model.job import Delivery, Parts, Sight
+from overfly.model.job import Delivery, Parts
 from overfly.model.plan import Output
 from overfly.model.ports import Clock, next_turn
 
@@ -23,7 +22,6 @@ class _Sum:
     pieces: set[Held]
     """The pieces that go into it. Another may since have come in place of one that went bad."""
     delivery: Delivery | None = None
-    captures: tuple[Sight, ...] = ()
     is_running: bool = False
     """Whether it is waiting for a turn of the loop."""
     was_slow: bool = False
@@ -55,10 +53,6 @@ class LoosePieces:
         self._sums[pieces[0]] = begun = _Sum(set(pieces.values()))
         spawn(self._add_up(pieces[0], begun))
         return begun.delivery
-
-    def captures(self, output: Output) -> tuple[Sight, ...]:
-        """Return what a product that is `whole` says of its captures."""
-        return known.captures if (known := self._sum_of(output)) else ()
 
     def make(self, key: str, delivery: Delivery) -> bool:
         """Return whether the pieces that are here are known to be those of the product."""
@@ -98,7 +92,7 @@ class LoosePieces:
 
     async def _add_up(self, first: Held, sum_: _Sum) -> None:
         """Read the pieces, a part in each turn of the loop. This is where a product gets its number of parts."""
-        label, digest, size_bytes, head = first.piece, hashlib.sha256(), 0, b""
+        label, digest, size_bytes = first.piece, hashlib.sha256(), 0
         output, is_large = label.output, label.is_large(self._settings)
         for piece in range(label.count) if is_large else [None]:
             if piece:
@@ -108,8 +102,7 @@ class LoosePieces:
             if (data := self._read(output, piece)) is None:
                 return
             digest.update(data)
-            size_bytes, head = size_bytes + len(data), head + data if len(head) < HEAD_BYTES else head
-        sum_.captures = captures_in(head)
+            size_bytes += len(data)
         parts = Parts(label.count, size_bytes) if is_large else None
         sum_.delivery = Delivery(
             output.step, label.lineage, digest.hexdigest(), label.output_mb, parts, era=output.era

@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from overfly.imaging.clouds import without_clouds
+from overfly.imaging.clouds import without
 from overfly.imaging.raster import Raster, Words, as_pixels
 from overfly.imaging.scenes.resampling import averaged
 from overfly.imaging.scenes.scene import Scene
@@ -35,6 +35,8 @@ def by_shared_ground(
         is_unlike |= mean(as_shares(is_alike)) & 255 < 255
     if not (is_unlike & wanted).any():
         return past
-    in_both = is_alike & (without_clouds(then) != 0) & (without_clouds(now) != 0)
+    in_both = (
+        is_alike & (without(then, earlier.cloud_in(then)) != 0) & (without(now, later.cloud_in(now)) != 0)
+    )
     pictures = now.words, np.where(in_both, then.words, now.words), as_shares(in_both) * now.has_data
     return np.where(is_unlike, whole_past(present.words, *map(mean, pictures)), past)

@@ -18,10 +18,10 @@ from rasterio.enums import ColorInterp, Resampling
 from rasterio.errors import NotGeoreferencedWarning, RasterioError
 from rasterio.warp import reproject, transform_bounds
 
+from overfly.imaging.change_bands import VEGETATION_CHANGE
 from overfly.imaging.clouds import is_cloud
 from overfly.imaging.grid import Bounds, Grid
-from overfly.imaging.operations import VEGETATION_CHANGE
-from overfly.imaging.raster import BANDS, FULL_REFLECTANCE, NEAR_INFRARED, Raster, Words, as_pixels
+from overfly.imaging.raster import FULL_REFLECTANCE, NEAR_INFRARED, Raster, Words, as_pixels
 from overfly.imaging.scenes.bands import COLOURS, bands_of
 from overfly.imaging.scenes.dates import date_of
 from overfly.imaging.scenes.ends import check_end
@@ -31,8 +31,9 @@ from overfly.imaging.scenes.values import DTYPES, check_alpha, check_values, cod
 from overfly.imaging.scenes.views import views_of
 from overfly.imaging.shares import as_shares
 from overfly.imaging.vegetation import CHANGE_THRESHOLD
+from overfly.imaging.windows import centres
 from overfly.model.errors import InputError, OverflyError, SceneUnreadable
-from overfly.model.fleet import SceneKeys
+from overfly.model.fleet import CloudMask, SceneKeys
 from overfly.model.job import beside
 from overfly.model.scene_files import keys_for
 
@@ -40,6 +41,8 @@ _CLOUD_PIXELS = 2**20
 """Small clouds are looked for among at most so many pixels. Over a whole tile, each is 20 m wide."""
 _MOST_BLENDED = CHANGE_THRESHOLD / 256 / 3
 """How far small clouds may shift a pixel's NDVI. The rest of the threshold is for their edges, which are not found."""
+_MOST_CLOUD = 3
+"""A pixel is clear if stated cloud covers at most so many 255ths of it."""
 INFRARED_TAG = "OVERFLY_NEAR_INFRARED"
 """The tag in which a product says whether green has stood in for its near infrared."""
 MEASURED, GREEN, MIXED, UNKNOWN = "measured", "green", "partly green", "unknown"
@@ -73,7 +76,8 @@ class Scene:
                 stated = header.tags.get(INFRARED_TAG, UNKNOWN if self._is_own else MEASURED)
                 stated = stated if stated in (MEASURED, GREEN, MIXED) else UNKNOWN
                 self.infrared = stated if has_infrared else GREEN
-                self._alpha = _alpha_of(file, self._bands)
+                self._alpha, self._nodata = _alpha_of(file, self._bands), file.nodata or 0
+                _check_cloud(file, self._bands, keys)
                 self._codings = [coding_of(file, header, band, keys) for band in self._bands]
                 west, south, east, north = self._degrees(file)
                 self.bounds = Bounds(west, min(south, north), east + 360 * (east < west), max(south, north))
@@ -89,7 +93,9 @@ class Scene:
             f"{colour} {band}" for colour, band in zip(COLOURS, dict.fromkeys(self._bands), strict=False)
         )
         coding = self._codings[0]
-        return f"bands {bands}; reflectance = value * {coding.scale:g} {coding.offset:+g}"
+        cloud = f"in band {mask.band}" if isinstance(mask := self._keys.cloud, CloudMask) else mask
+        stated = f"; cloud {cloud}" if cloud else ""
+        return f"bands {bands}; reflectance = value * {coding.scale:g} {coding.offset:+g}{stated}"
 
     @cached_property
     def date(self) -> datetime:
@@ -135,31 +141,13 @@ class Scene:
         wide, tall = sum(map(abs, half_lon)), sum(map(abs, half_lat))
         return west - wide < lon < east + wide and south - tall < lat < north + tall
 
+    def reaches(self, grid: Grid) -> NDArray[np.bool_]:
+        """Return the pixels of `grid` that lie in the box around the scene."""
+        (lons, lats), box = centres(grid, (self.bounds.west + self.bounds.east) / 2), self.bounds
+        return np.asarray((box.west < lons) & (lons < box.east) & (box.south < lats) & (lats < box.north))
+
     def read(self, grid: Grid) -> Raster:
-        planes = np.full((BANDS, grid.height, grid.width), np.nan, np.float32)
-        try:
-            # A GDAL handle does not survive a fork, so the scene is opened for each read.
-            with rasterio.open(self.path) as file:
-                views, reach = views_of(file, self._bands), reach_of_a_mean(file, grid)
-            for view in views:
-                with rasterio.open(view.source) as file:
-                    reproject(
-                        rasterio.band(file, self._bands),
-                        planes,
-                        dst_transform=affine_of(grid),
-                        dst_crs="EPSG:4326",
-                        src_nodata=view.nodata,
-                        src_alpha=self._alpha,
-                        SRC_ALPHA_MAX=1,  # Files differ in what they call opaque, so all but 0 is.
-                        UNIFIED_SRC_NODATA="YES" if view.is_unified else "NO",
-                        dst_nodata=math.nan,
-                        init_dest_nodata=view is views[0],
-                        resampling=Resampling.bilinear,
-                        **reach,
-                    )
-        except (*_GDAL_ERRORS, IndexError, AttributeError) as error:
-            # A file that has taken its place may lack a band, or a coordinate system.
-            raise unreadable(self.path) from error
+        planes = self._warped(self._bands, grid, Resampling.bilinear)
         counts = [
             np.nan_to_num((plane * coding.scale + coding.offset) * FULL_REFLECTANCE)
             .round()
@@ -171,6 +159,49 @@ class Scene:
         pixels[np.isnan(planes).any(axis=0)] = 0
         return Raster(pixels, grid, self.bounds)
 
+    def _warped(self, bands: list[int], grid: Grid, resampling: Resampling) -> NDArray[np.float32]:
+        """Return the stored values of some bands on `grid`, with NaN where there are none."""
+        planes = np.full((len(bands), grid.height, grid.width), np.nan, np.float32)
+        try:
+            # A GDAL handle does not survive a fork, so the scene is opened for each read.
+            with rasterio.open(self.path) as file:
+                views, reach = views_of(file, bands), reach_of_a_mean(file, grid)
+            for view in views:
+                with rasterio.open(view.source) as file:
+                    reproject(
+                        rasterio.band(file, bands),
+                        planes,
+                        dst_transform=affine_of(grid),
+                        dst_crs="EPSG:4326",
+                        src_nodata=view.nodata,
+                        src_alpha=self._alpha,
+                        SRC_ALPHA_MAX=1,  # Files differ in what they call opaque, so all but 0 is.
+                        UNIFIED_SRC_NODATA="YES" if view.is_unified else "NO",
+                        dst_nodata=math.nan,
+                        init_dest_nodata=view is views[0],
+                        resampling=resampling,
+                        **reach,
+                    )
+        except (*_GDAL_ERRORS, IndexError, AttributeError) as error:
+            # A file that has taken its place may lack a band, or a coordinate system.
+            raise unreadable(self.path) from error
+        return planes
+
+    def cloud_in(self, picture: Raster) -> NDArray[np.bool_]:
+        """Return which pixels of what `read` gave are cloud: as the scene states, or else by their colours."""
+        return is_cloud(picture) if (stated := self.stated_cloud(picture.grid)) is None else stated
+
+    def stated_cloud(self, grid: Grid) -> NDArray[np.bool_] | None:
+        """Return the pixels of `read` that have cloud in them, or None if the scene does not say."""
+        if not isinstance(mask := self._keys.cloud, CloudMask):
+            return None if mask is None else np.zeros((grid.height, grid.width), np.bool_)
+        fine = self.finer(grid) or grid
+        values = np.nan_to_num(self._warped([mask.band], fine, Resampling.nearest)[0], nan=self._nodata)
+        cloud = np.isin(values, mask.values) if mask.values else (values != 0) & (values != self._nodata)
+        if fine is grid:
+            return np.asarray(cloud)
+        return averaged(Raster(as_pixels(as_shares(cloud)), fine, self.bounds), grid) & 255 > _MOST_CLOUD
+
     def finer(self, grid: Grid) -> Grid | None:
         """Return a grid on which the scene shows what `grid` blends, unless that blends nothing."""
         padded = grid.window(-1, -1, grid.height + 2, grid.width + 2)  # A mean reaches beyond its pixel.
@@ -181,7 +212,7 @@ class Scene:
 
     def blends_cloud(self, grid: Grid) -> NDArray[np.bool_]:
         """Return the pixels of `read` that are spoilt by clouds, or bright ground, too small to be found in it."""
-        if not (finer := self.finer(grid)) or not (cloud := is_cloud(fine := self.read(finer))).any():
+        if not (finer := self.finer(grid)) or not (cloud := self.cloud_in(fine := self.read(finer))).any():
             return np.zeros((grid.height, grid.width), np.bool_)
         clear = averaged(replace(fine, pixels=as_pixels(fine.words * ~cloud)), grid)
         return np.where(clear == 0, True, abs(_ndvi(clear) - _ndvi(averaged(fine, grid))) > _MOST_BLENDED)
@@ -244,6 +275,14 @@ def _bands_of(file: rasterio.DatasetReader, header: Header, keys: SceneKeys) -> 
             troubles, lines = zip(bands.args, values.args, strict=True)
             raise Unsettled(", and ".join(troubles), "\n".join(lines)) from None
         raise
+
+
+def _check_cloud(file: rasterio.DatasetReader, bands: Sequence[int], keys: SceneKeys) -> None:
+    if isinstance(mask := keys.cloud, CloudMask) and (mask.band > file.count or mask.band in bands):
+        raise Unsettled(
+            f"has no mask of cloud in band {mask.band}, which is not a further one of its {file.count} bands",
+            'cloud = "none"  # or { band = 5 }, with the number of the band that is not 0 under cloud',
+        )
 
 
 def _alpha_of(file: rasterio.DatasetReader, bands: Sequence[int]) -> int:

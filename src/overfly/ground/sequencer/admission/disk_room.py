@@ -84,5 +84,5 @@ class DiskRoom:
     def _need_of(self, job: Job) -> _Need:
         fleet, sizes_mb = self._fleet, output_sizes_mb(job, self._fleet)
         others_mb = sum(sizes_mb[step.id] for step in job.steps[:-1] if step.id != job.product)
-        size = product_bytes(fleet.settings, sizes_mb[job.product])
+        size = product_bytes(fleet.settings, sizes_mb[job.product], job.step[job.product].op)
         return _Need(size, size + output_bytes(fleet.settings, others_mb if fleet.working_stations else 0))

@@ -17,11 +17,9 @@ async def refusal_unplanned(job: Job, fleet: Fleet, start_s: float, clock: Clock
     """Return why a job that starts at `start_s` cannot be served whatever capacity there is, or None."""
     for step in job.steps:
         first_s = max(start_s, step.window_s(fleet.epoch)[0])
-        is_own_later = step.baseline_s is not None and step.baseline_s > first_s
-        others_s = [time_s for *_, time_s in step.baselines] + (step.earlier.times_s if step.earlier else [])
-        if is_own_later or any(time_s > first_s for time_s in others_s):
+        if step.baseline_s is not None and step.baseline_s > first_s:
             first = fleet.epoch + timedelta(seconds=int(first_s))
-            return Refusal(LateBaseline(step.id, is_own_later, first, first_s))
+            return Refusal(LateBaseline(step.id, first, first_s))
     empty, coarser = 0, None
     for number, pixels in enumerate(empty_pixels(job, fleet), 1):
         if pixels.own > MAX_EMPTY_PIXELS and not coarser:

@@ -181,7 +181,7 @@ class Usage:
                 _Capture(int(resources.node[camera]), start_s, end_s, plan.job, owner)
                 for camera, start_s, end_s in captures
             ],
-            product_bytes(self._fleet.settings, plan.tasks[-1].size_mb),
+            product_bytes(self._fleet.settings, plan.tasks[-1].size_mb, plan.tasks[-1].op),
             self._station_bytes(plan),
         )
 
@@ -189,7 +189,9 @@ class Usage:
         """A station keeps what it makes or is brought until the job ends. It is charged for each such output whole."""
         fleet, sizes = self._fleet, Counter[str]()
         size_of = {task.output: output_bytes(fleet.settings, task.size_mb) for task in plan.tasks}
-        size_of[plan.tasks[-1].output] = product_bytes(fleet.settings, plan.tasks[-1].size_mb)
+        size_of[plan.tasks[-1].output] = product_bytes(
+            fleet.settings, plan.tasks[-1].size_mb, plan.tasks[-1].op
+        )
         places = {(task.node, task.output) for task in plan.tasks}
         places.update((hop.to, transfer.output) for transfer in plan.transfers for hop in transfer.route)
         for node, output in places:

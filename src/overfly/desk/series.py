@@ -1,0 +1,106 @@
+"""Keeps the baseline of a standing `change`, and finds the earlier products that say what is new in one. No I/O.
+
+Every period is compared with the same baseline, so its product is right whatever became of the others. A *series* is
+the periods between two edits of the area, the resolution or the baseline.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from datetime import datetime
+from typing import TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from overfly.imaging.camera import TILE_DEG
+from overfly.imaging.grid import lon_stretch, wrap_lon
+from overfly.model.codec import known_fields
+from overfly.orders.order import Box, Order, Part, StandingOrder
+from overfly.orders.recipes import Terms
+
+MOST_PERIODS = 64
+"""What is new in a product is worked out from at most so many earlier periods."""
+_KEPT_PERIODS = 16
+"""So many of a standing order's latest periods with products stay in the books, however many other orders end."""
+
+_AnyOrder = TypeVar("_AnyOrder", bound=Order | StandingOrder)
+
+
+def with_baseline(standing: StandingOrder, epoch: datetime) -> StandingOrder:
+    """Return a standing order as its next period opens. A `change` without a baseline gets that of its beginning."""
+    if standing.recipe != "change" or standing.terms.baseline_s is not None or standing.next is None:
+        return standing
+    began = max(standing.created.replace(second=0), min(standing.starts, standing.next.opens))
+    terms = replace(standing.terms, baseline_s=(began - epoch).total_seconds(), before_baseline=True)
+    return replace(standing, terms=terms)
+
+
+def with_series(old: StandingOrder, new: StandingOrder, *, has_other_area: bool) -> StandingOrder:
+    """Return an edited standing order, in a new series if its products will have other pixels or another baseline."""
+    is_alike = old.terms.tile_mb == new.terms.tile_mb and _baseline(old.terms) == _baseline(new.terms)
+    return new if is_alike and not has_other_area else replace(new, series=old.series + 1)
+
+
+def without_looks(order: _AnyOrder) -> _AnyOrder:
+    """Return a stored order. If its terms name an earlier product's captures, the latest becomes its baseline."""
+    if type(order.terms) is Terms or not (looks := msgspec.to_builtins(order.terms).get("earlier")):
+        return order
+    baseline_s = max(time_s for *_, time_s in looks)
+    return replace(order, terms=replace(Terms(**known_fields(order.terms)), baseline_s=baseline_s))
+
+
+def is_in_series(order: Order) -> bool:
+    return order.recipe == "change" and order.series > 0
+
+
+def parts_before(order: Order, number: int, orders: Iterable[Order]) -> list[Part]:
+    """Return the parts of earlier periods with the same baseline that have a product of a part's ground.
+
+    Those that may yet get one count too. The latest is first.
+    """
+    box, found = order.parts[number].bbox, list[list[Part]]()
+    periods = (it for it in orders if _chain(it) == _chain(order) and it.created < order.created)
+    for period in _latest_first(periods):
+        is_same = period.series == order.series
+        near = (
+            period.parts[number : number + 1]
+            if is_same
+            else (it for it in period.parts if _is_near(it.bbox, box))
+        )
+        if parts := [it for it in near if it.status == "delivered" or not it.ended]:
+            found.append(parts)
+        if len(found) == MOST_PERIODS:
+            break
+    return [part for parts in found for part in parts]
+
+
+def still_needed(orders: Sequence[Order], standing_orders: Iterable[StandingOrder]) -> set[str]:
+    """Return the keys of the periods that are kept so that later ones can say what is new."""
+    going_on = {it.key for it in standing_orders if not it.ended}
+    going_on |= {it.standing for it in orders if it.standing and not it.ended}
+    latest = defaultdict[object, list[str]](list)
+    for period in _latest_first(it for it in orders if it.standing in going_on):
+        if is_in_series(period) and period.share_covered:
+            latest[period.standing].append(period.key)
+    return {key for keys in latest.values() for key in keys[:_KEPT_PERIODS]}
+
+
+def _baseline(terms: Terms) -> tuple[float | None, bool]:
+    return terms.baseline_s, terms.before_baseline
+
+
+def _chain(order: Order) -> object:
+    """Return what is equal for two periods whose products can be compared."""
+    return order.standing, order.owner, is_in_series(order), _baseline(order.terms)
+
+
+def _latest_first(periods: Iterable[Order]) -> list[Order]:
+    return sorted(periods, key=lambda period: period.created, reverse=True)
+
+
+def _is_near(one: Box, other: Box) -> bool:
+    """Return whether the tiles of two parts may overlap. That of a point reaches half a tile beyond it."""
+    (west, south, east, north), (left, bottom, right, top) = one, other
+    half, other_half = (east - west) % 360 / 2, (right - left) % 360 / 2
+    between_deg = abs(wrap_lon(west + half - left - other_half)) - half - other_half
+    return max(south - top, bottom - north) < TILE_DEG and between_deg < TILE_DEG * lon_stretch(south)

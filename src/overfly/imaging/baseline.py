@@ -1,0 +1,81 @@
+"""Draws the ground with which `change` compares a capture."""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+
+import numpy as np
+from numpy.typing import NDArray
+
+from overfly.imaging.camera import Earth, window_of
+from overfly.imaging.grid import Grid
+from overfly.imaging.raster import Raster, Shot, Words, blank
+from overfly.imaging.rims import Borrowed
+from overfly.imaging.windows import centres, covered_by, part_of
+
+Past = Callable[[Grid, Shot], Words]
+"""Draws the past under a shot, on a grid that may be skewed."""
+
+
+def stated_baseline(earth: Earth) -> Past:
+    """Return the past that each shot states. One that states none has the imagery before its own time."""
+
+    def draw(grid: Grid, shot: Shot) -> Words:
+        if shot.baseline_s is None:
+            return earth.earlier(grid, shot.time_s, shot.time_s)
+        ground = earth.earlier if shot.before_baseline else earth.cloudless
+        return ground(grid, shot.baseline_s, shot.time_s)
+
+    return draw
+
+
+def earlier_captures(earth: Earth, grid: Grid, inputs: Sequence[Raster], numbers: NDArray[np.uint16]) -> Past:
+    """Return the past in which each pixel of `grid` is as the input of that number saw it, counted from 1."""
+    times_s = np.full(numbers.shape, np.nan)
+    for number, raster in enumerate(inputs, 1):
+        for shot in raster.shots:
+            for box in covered_by(shot, grid):
+                times_s[box][numbers[box] == number] = earth.as_of_s(shot.time_s)
+    return partial(_at_times, earth, grid, times_s)
+
+
+def _at_times(earth: Earth, grid: Grid, times_s: NDArray[np.float64], other: Grid, shot: Shot) -> Words:
+    lons, lats = centres(other, grid.lon + grid.width * grid.lon_per_column / 2)
+    rows = ((lats - grid.lat) // grid.lat_per_row).clip(0, grid.height - 1).astype(int)
+    columns = ((lons - grid.lon) // grid.lon_per_column).clip(0, grid.width - 1).astype(int)
+    nearest_s, picture = times_s[rows, columns], blank(other)
+    for number, time_s in enumerate(np.unique(nearest_s[~np.isnan(nearest_s)]).tolist()):
+        # Resampling blends a pixel with its neighbours, so those that have no time get the first one's ground.
+        np.copyto(
+            picture, earth.shown(other, time_s, shot.time_s), where=(nearest_s == time_s) | (not number)
+        )
+    return picture
+
+
+def drawn_on(grid: Grid, shots: Sequence[Shot], past: Past) -> Words:
+    """Return the past under some shots, drawn straight on a north-up grid. That of the earliest lies on top."""
+    picture = blank(grid)
+    for shot in {window_of(shot): shot for shot in _latest_first(shots)}.values():
+        for box in covered_by(shot, grid):
+            picture[box] = past(part_of(grid, *box), shot)
+    return picture
+
+
+def drawn_at(borrowed: Borrowed, source: Raster, past: Past) -> Words:
+    """Return the past of each borrowed pixel, at the place in `source` that it has its data from."""
+    found, (rows, columns) = np.zeros(len(borrowed.pixels[0]), np.uint32), borrowed.sources
+    for shot in _latest_first(source.shots):
+        for down, across in covered_by(shot, source.grid):
+            these = (
+                (down.start <= rows)
+                & (rows < down.stop)
+                & (across.start <= columns)
+                & (columns < across.stop)
+            )
+            if these.any():
+                ground = past(part_of(source.grid, down, across), shot)
+                found[these] = ground[rows[these] - down.start, columns[these] - across.start]
+    return found
+
+
+def _latest_first(shots: Sequence[Shot]) -> list[Shot]:
+    return sorted(shots, key=lambda shot: -shot.time_s)

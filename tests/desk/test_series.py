@@ -1,0 +1,154 @@
+"""A standing `change` keeps its baseline, and the desk works out what is new from its products."""
+
+import json
+import random
+from pathlib import Path
+
+import httpx
+import msgspec
+import pytest
+import rasterio
+
+from overfly.imaging.new_change import LOOKS_TAG, REMOVED_TAG
+from overfly.model import codec
+from overfly.orders.order import Order, StandingOrder
+from overfly.runtime.etcd.state import encode_commit
+from tests.desk.test_clerk import HOUR_S, periods, place, place_standing, played
+from tests.desk.test_edits import WATCH, ask
+from tests.desk.world import EPOCH, World
+from tests.imaging.test_change import all_over, fleet_with, marks, opened, product_of
+from tests.imaging.test_imagery import CLOUD, DAY_S, FELLED, FOREST
+
+AREA = [10, 1, 10.1, 1.1]
+
+
+async def watching(every_h: int = 24, count: int = 4) -> World:
+    world, schedule = World(), f"FREQ=HOURLY;INTERVAL={every_h};COUNT={count}"
+    order = {"key": "watch", "recipe": "change", "area": AREA, "schedule": schedule}
+    await ask(world, "POST", "/v1/standing-orders", **order, starts=EPOCH.isoformat())
+    return world
+
+
+def deliver(world: World, folder: Path, *days: tuple[int, ...]) -> None:
+    """Make each period's product, of ground that was forest before, and then has a colour for each day."""
+    scenes = {f"on_2027_01_0{4 + day}": all_over(colour) for day, colour in enumerate(days)}
+    fleet = fleet_with(folder, on_2026_06_01=all_over(FOREST), **scenes)
+    for day, (key, job) in enumerate(it for it in world.admitted.items() if it[0].startswith("watch")):
+        world.products[key] = product_of(fleet, job, (day + 0.5) * DAY_S, random.Random(day))
+
+
+async def new_in(world: World, period: Order) -> tuple[str, list[str], list[str]]:
+    """Return what is new over all of a period's ground, the products that gave its last looks, and those now gone."""
+    data = (await ask(world, "GET", f"/v1/orders/{period.key}/parts/1/new")).content
+    result, names = opened(data), {(0, 0): "no data", (1, 0): "no change", (1, 1): "marked"}
+    with rasterio.MemoryFile(data) as memory, memory.open() as file:
+        looks, removed = (json.loads(file.tags()[tag]) for tag in (LOOKS_TAG, REMOVED_TAG))
+        assert file.read(6).max() == len(looks)
+    return names.get((result.has_data.mean(), marks(result).mean()), "mixed"), looks, removed
+
+
+@played
+async def test_a_felling_stays_in_every_product_and_is_new_at_the_first_clear_look(tmp_path: Path) -> None:
+    world = await watching(4)
+    await world.play(16 * HOUR_S)
+    deliver(world, tmp_path, FOREST, CLOUD, FELLED, FELLED)
+    first, _, third, _ = world.admitted
+    assert [marks(opened(it)).mean() for it in world.products.values()] == [0, 0, 1, 1]
+    assert [await new_in(world, it) for it in periods(world)] == [
+        ("no change", [], []),
+        ("no data", [], []),
+        ("marked", [first], []),
+        ("no change", [third], []),
+    ]
+    del world.products[third]
+    assert await new_in(world, periods(world)[3]) == ("marked", [first], [third])
+    with pytest.raises(httpx.HTTPStatusError, match="410"):
+        await new_in(world, periods(world)[2])
+
+
+@pytest.mark.parametrize(
+    ("edit", "series", "is_new"),
+    [
+        ({"priority": "urgent"}, 1, False),
+        ({"area": AREA}, 1, False),
+        ({"area": [10, 1, 10.09, 1.1]}, 2, False),
+        ({"resolution_m": 30}, 2, False),
+        ({"baseline_s": -DAY_S}, 2, True),
+    ],
+)
+@played
+async def test_an_edit_of_the_pixels_or_the_baseline_begins_a_new_series(
+    tmp_path: Path, edit: dict[str, object], series: int, is_new: bool
+) -> None:
+    world = await watching(4, 2)
+    await world.play(2 * HOUR_S)
+    assert (await ask(world, "PATCH", WATCH, **edit)).json()["series"] == series
+    await world.play(6 * HOUR_S)
+    assert [it.series for it in periods(world)] == [1, series]
+    baselines = [(job.steps[0].baseline_s, job.steps[0].before_baseline) for job in world.admitted.values()]
+    assert baselines == [(0, True), (-DAY_S, False) if is_new else (0, True)]
+    deliver(world, tmp_path, FELLED)
+    assert (await new_in(world, periods(world)[1]))[0] == ("marked" if is_new else "no change")
+
+
+@played
+async def test_the_latest_products_are_looked_back_to_however_many_other_orders_end(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("overfly.desk.clerk.KEPT_ORDERS", 2)
+    world = await watching(15, 3)
+    for number in range(6):
+        await world.play(3 * HOUR_S)
+        await place(world, f"other-{number}", 1)
+    deliver(world, tmp_path, FELLED)
+    assert world.books.get(Order, "other-0") is None
+    assert [(await new_in(world, it))[0] for it in periods(world)] == ["marked", "no change"]
+
+
+@played
+async def test_nothing_is_called_new_without_the_products_to_tell(tmp_path: Path) -> None:
+    async def code(key: str, number: int = 1) -> int:
+        with pytest.raises(httpx.HTTPStatusError) as error:
+            await ask(world, "GET", f"/v1/orders/{key}/parts/{number}/new")
+        return error.value.response.status_code
+
+    def as_under_way(order: Order) -> Order:
+        return msgspec.structs.replace(
+            order, parts=(msgspec.structs.replace(order.parts[0], status="downlinking"),)
+        )
+
+    world = await watching(4, 2)
+    await place(world, "port", 1)
+    await world.play(8 * HOUR_S)
+    deliver(world, tmp_path, FELLED)
+    first, second = periods(world)
+    assert [await code("port"), await code(second.key, 2), await code(second.key, 0)] == [409, 404, 422]
+    world.products[first.parts[0].job] = b"II*\0 and no more"
+    assert await code(second.key) == 409
+    del world.products[first.parts[0].job]
+    world.stop(*"abc")
+    await world.books.change(Order, first.key, as_under_way)
+    assert await code(second.key) == 409
+
+
+@pytest.mark.parametrize(
+    ("looks", "baseline"), [([], (0, True)), ([[0, 0, -900.0], [0, 0, -70.0]], (-70, False))]
+)
+@played
+async def test_a_standing_order_that_was_stored_with_earlier_looks_goes_on_from_one_baseline(
+    looks: list[list[float]], baseline: tuple[float, bool]
+) -> None:
+    world = World()
+    world.stop(*"abc")
+    await place_standing(world, "FREQ=HOURLY;INTERVAL=4;COUNT=2", "change")
+    *stamp, stored = codec.to_builtins(world.books.get(StandingOrder, "watch"))
+    del stored["series"], stored["terms"]["before_baseline"]
+    stored["terms"] |= {"earlier": looks, "sights": []}
+    world.state.apply(
+        encode_commit({}, {"desk/books/standing/watch": codec.encode_bare([*stamp, stored])}, [])
+    )
+    world.restart("a")
+    await world.play(8 * HOUR_S)
+    assert [(it.steps[0].baseline_s, it.steps[0].before_baseline) for it in world.admitted.values()] == [
+        baseline
+    ] * 2

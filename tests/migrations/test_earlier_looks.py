@@ -1,0 +1,47 @@
+"""The records of a job that carried earlier looks, as format 7 stored them, still open."""
+
+from overfly.model import codec
+from overfly.model.history import JobHistory
+from overfly.model.job import JobRecord
+from overfly.model.job_format import job_to_json
+from overfly.model.plan import Target
+from overfly.orders.recipes import Terms
+
+SIGHT = {
+    "lat": 51.0,
+    "lon": 4.0,
+    "times_s": [9.0],
+    "margin": 2,
+    "withheld": "1 9 0 4",
+    "baseline": {"time_s": 2.0},
+}
+EARLIER = {"looks": [[51.0, 4.0, 9.0]], "first_s": -5.0, "sights": [SIGHT]}
+BASELINES = [[51.0, 4.0, 3.0]]
+
+
+def stored(value: object) -> bytes:
+    return codec.encode_bare([7, None, value])
+
+
+def test_a_history_with_earlier_looks_opens_whole_and_can_be_looked_back_to() -> None:
+    step = {"id": "cap0", "op": "capture", "lat": 51.0, "lon": 4.0, "size_mb": 1.0, "baseline_s": 9.0}
+    task = {"step": "cap0", "attempt": 0, "op": "capture", "node": "a", "start_s": 70.0, "end_s": 85.0}
+    old = {
+        "record": JobRecord("k", "delivered", "", "routine", 0, 0, 0),
+        "job": {"key": "k", "steps": [step | {"baselines": BASELINES, "earlier": EARLIER}]},
+        "revisions": [],
+        "tasks": [task | {"size_mb": 1.0, "reported_end_s": None}],
+        "transfers": [],
+        "captures": [SIGHT],
+    }
+    history = codec.decode(stored(old), JobHistory)
+    assert job_to_json(history.job)["steps"] == [step]
+    assert Terms().since([history]).baseline_s == 70
+    again = codec.decode(codec.encode(history), dict)
+    assert (again["captures"], again["job"]["steps"][0]["earlier"]) == ([SIGHT], EARLIER)
+
+
+def test_a_planned_capture_with_earlier_looks_keeps_its_baseline_and_its_terms() -> None:
+    target = codec.decode(stored([51.0, 4.0, 99.0, [], 9.0, BASELINES, 20.0, [51.1, 4.0], EARLIER]), Target)
+    assert (target.baseline_s, target.before_baseline, target.max_off_nadir_deg) == (9, False, 20)
+    assert target.aim == (51.1, 4) and target in {codec.decode(codec.encode(target), Target)}

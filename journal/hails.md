@@ -22,6 +22,8 @@ In a pass the satellite calls. If it has not heard of the pass, its radio only l
 
 The cores keep hails apart from the links that are up, so custody never offers one a piece. The satellite sends its telemetry down the hail, whatever its own plan says. Ground control sends word by the first pass of any kind. In the tests the word and its confirmation both cross in the first hail, also after a restart of every site.
 
+My first version let ground control plan on a satellite's contacts as soon as it had confirmed the latest version. The rest of the hail then looked like a pass, and 2 of 80 random days with large moves and lost disks had a job that was set back with no cause. The 280 seeds of the swarm's own families had not shown it. The same had always held for any added contact that began before its satellite heard. Telemetry now lists such *forgone* contacts, and ground control treats them as cancelled.
+
 The check holds a hail to the rules of any pass, spares it only the need for earlier word, and rejects job data in it. It also rejects a hail in a denied pass, once the station has had time without faults to hear of the denial.
 
 ## What was deleted

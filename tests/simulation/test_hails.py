@@ -1,13 +1,15 @@
 """A station hails a satellite that knows none of its passes any more."""
 
 import csv
+import math
 from pathlib import Path
 
 import pytest
 
 from overfly.model.contact import Contact
+from overfly.orbits.ephemeris import Orbit
 from tests.new_orbits import Shift
-from tests.simulation.stage import Stage, chain
+from tests.simulation.stage import Stage, chain, job
 from tests.simulation.test_booked_passes import run_to
 from tests.simulation.test_outages import answer, service, take_out
 from tests.simulation.test_passes import _without_crosslinks  # noqa: F401
@@ -20,10 +22,10 @@ HALF_ORBIT_S = 3550
 MOVED_S = 600
 
 
-def moved_unheard(folder: Path, policy: str = "") -> Stage:
-    """Move satellite 7 by half an orbit, while it is paused for the pass in which it could have heard of that."""
-    move = Shift(300, MOVED_S, {"7": HALF_ORBIT_S})
-    stage = Stage(folder, chain(), shape="no-crosslinks", policy=policy, shifts=[move])
+def moved_unheard(folder: Path, ahead_s: float = HALF_ORBIT_S) -> Stage:
+    """Move satellite 7 far along its orbit, while it is paused for the pass in which it could have heard of that."""
+    move = Shift(300, MOVED_S, {"7": ahead_s})
+    stage = Stage(folder, chain(), shape="no-crosslinks", shifts=[move])
     stage.run(200)
     stage.strike("pause", "7", for_s=MOVED_S)
     run_to(stage, MOVED_S + 300)
@@ -80,6 +82,24 @@ def test_a_satellite_that_has_missed_word_of_a_move_hears_in_its_next_pass(
     run_to(stage, next_pass(stage).end_s)
     stage.keeps_every_promise()
     assert recorded_hails(tmp_path) == [(its.peer, its.start_s)]
+
+
+def test_no_job_is_planned_on_the_rest_of_a_hail(tmp_path: Path) -> None:
+    its = next_pass(stage := moved_unheard(tmp_path, 2700))  # No other satellite is near it there.
+    run_to(stage, its.start_s + 30)
+    assert stage.all("hailed", peer="7") and "7" not in stage.ground_control.state.behind
+    plan = stage.world.contacts
+    x, y, z = Orbit(plan.fleet, plan.almanac.elements_at(plan.fleet.satellites[7], stage.now_s)).position_km(
+        its.start_s + 100
+    )
+    quick = job("quick", ("cap", "capture"), size_mb=40, deadline_s=12 * HOUR_S)
+    quick["steps"][0] |= {
+        "lat": math.degrees(math.atan2(z, math.hypot(x, y))),
+        "lon": math.degrees(math.atan2(y, x)),
+    }
+    assert stage.ask(stage.leader(), "submit", "quick", quick).code == 201
+    stage.until("delivered", job="quick")
+    assert not stage.all("replanned", job="quick")
 
 
 def test_no_station_hails_in_a_denied_pass(tmp_path: Path) -> None:

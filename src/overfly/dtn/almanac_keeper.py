@@ -33,6 +33,11 @@ class AlmanacKeeper:
         """Return since when this node has had a version or a later one, or infinity if it has not."""
         return min((heard_s for kept, heard_s in self._heard_s.items() if kept >= number), default=math.inf)
 
+    @property
+    def last_heard_s(self) -> float:
+        """When this node last heard of a version."""
+        return max(self._heard_s.values(), default=-math.inf)
+
     def load(self, *, is_first_start: bool = False) -> None:
         disk = self._host.disk
         is_of_other_file = (last := disk.label(_FILE, _FILE)) is not None and last != codec.encode(

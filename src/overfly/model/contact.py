@@ -32,7 +32,7 @@ class BrokenContact(Extensible, frozen=True, array_like=True):
 
 
 class StandingLink(Extensible, frozen=True, array_like=True):
-    """One crosslink of the standing contact plan, between the satellites `a` and `b`."""
+    """One contact of the standing contact plan, between the satellite `a` and the node `b`."""
 
     a: str
     b: str

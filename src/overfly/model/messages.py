@@ -371,6 +371,8 @@ class Telemetry(Message, frozen=True, tag=0):
     lags: bool = False
     """Whether the sender's host has lately been too slow for the clock."""
     unbacked: Unbacked | None = None
+    forgone: tuple[tuple[str, float], ...] = ()
+    """The peer and the start of each contact that is not over, and of which the satellite has heard too late."""
 
 
 COMPRESS_FROM_BYTES = 8000

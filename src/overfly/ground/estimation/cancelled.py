@@ -1,4 +1,4 @@
-"""The leader's list of the crosslinks that it has cancelled, and of the passes that have been denied."""
+"""The leader's list of the contacts that are cancelled, and of the passes that have been denied."""
 
 from collections.abc import Iterable
 
@@ -14,7 +14,10 @@ _REMEMBERED_S = 3600
 
 
 class CancelledLinks:
-    """The contacts that will not take place, or lately have not. `sequencer/savings.py` adds the crosslinks."""
+    """The contacts that will not take place, or lately have not.
+
+    `sequencer/savings.py` adds crosslinks to save energy, and `sequencer/herald.py` those of which word came too late.
+    """
 
     def __init__(self, denied: DeniedPasses) -> None:
         self._denied = denied

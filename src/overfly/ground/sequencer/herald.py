@@ -24,8 +24,10 @@ from overfly.contacts.plan import MAX_LOOKAHEAD_S
 from overfly.ground.estimation.cancelled import REPORTED_S
 from overfly.ground.network import messages as msg
 from overfly.ground.sequencer.keeper import FleetKeeper
+from overfly.ground.stream.changes import LinksCancelled
 from overfly.ground.uplink import Uplinks
 from overfly.model.almanac import FIRST_DIGEST, FIRST_VERSION, FleetVersion
+from overfly.model.contact import StandingLink
 from overfly.model.messages import MissedContact, NewVersions, Telemetry
 from overfly.model.plan import CommandRoute, Hop
 from overfly.model.ports import Clock, sleep
@@ -79,9 +81,22 @@ class Herald:
         if telemetry.almanac == self._almanac.stamp:
             self._state.behind.pop(telemetry.node, None)
             self._overdue.discard(telemetry.node)
+            if telemetry.forgone:
+                self._cancel_forgone(telemetry)
         elif telemetry.at_s >= self._state.detector.heard_s(telemetry.node):
             own = (one.number for one in self._almanac.carried_over if telemetry.almanac != FIRST_DIGEST)
             self._note_behind(telemetry.node, max([self._almanac.number_by(telemetry.almanac), *own]))
+
+    def _cancel_forgone(self, telemetry: Telemetry) -> None:
+        """Keep plans off the contacts for which word came too late, such as the hail that has brought it."""
+        state, node = self._state, telemetry.node
+        links = (
+            StandingLink(node, c.peer, c.start_s, c.end_s)
+            for c in state.contacts.of(node, state.now_s, state.now_s + state.contacts.longest_s)
+            if (c.peer, c.start_s) in telemetry.forgone
+        )
+        if new := tuple(link for link in links if link not in state.cancelled.links):
+            state.publish(LinksCancelled(new, state.now_s))
 
     def _note_emptiness(self, node: str, at_s: float, *, is_drained: bool) -> None:
         if node in self._state.fleet.leaving:

@@ -36,7 +36,7 @@ from overfly.resources.timelines import FULL, NEVER, first_gap, has_room
 
 
 class Savings:
-    """The only writer of `state.cancelled`, for one term."""
+    """Chooses the crosslinks to cancel, for one term."""
 
     def __init__(
         self, host: SiteHost, state: FleetKeeper, writer: FencedWriter, committer: Committer, uplinks: Uplinks

@@ -78,11 +78,11 @@ class Herald:
 
     def hear_satellite(self, telemetry: Telemetry) -> None:
         self._note_emptiness(telemetry.node, telemetry.at_s, is_drained=telemetry.is_drained)
+        if telemetry.forgone:
+            self._cancel_forgone(telemetry)
         if telemetry.almanac == self._almanac.stamp:
             self._state.behind.pop(telemetry.node, None)
             self._overdue.discard(telemetry.node)
-            if telemetry.forgone:
-                self._cancel_forgone(telemetry)
         elif telemetry.at_s >= self._state.detector.heard_s(telemetry.node):
             own = (one.number for one in self._almanac.carried_over if telemetry.almanac != FIRST_DIGEST)
             self._note_behind(telemetry.node, max([self._almanac.number_by(telemetry.almanac), *own]))

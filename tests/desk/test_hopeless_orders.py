@@ -4,6 +4,7 @@ from datetime import timedelta
 
 import httpx
 import pytest
+from msgspec.structs import replace
 
 from overfly.model.job import ErrorBody, Job, Quote
 from overfly.model.principal import Principal
@@ -67,3 +68,21 @@ async def test_a_dry_run_begins_again_if_its_leader_is_lost(monkeypatch: pytest.
     monkeypatch.setattr(world, "cloud_chances", cloud_chances, raising=False)
     await ask(world, "POST", "/v1/order-quotes", **ORDER | {"area": [0, 0, 1.5, 0.1]})
     assert fitted == [0, 1, 0, 1, 2]
+
+
+@played
+async def test_a_limit_neither_hides_that_a_part_can_never_fit_nor_refuses_one_that_can(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async def quote(job: Job, _: Principal) -> ErrorBody:
+        return ErrorBody("over your fair share", refused=True, limit="fair_share", may_pass=True)
+
+    world = World()
+    monkeypatch.setattr(world, "quote", quote)
+    monkeypatch.setattr(world, "fleet", replace(world.fleet, part_mb={"mosaic": 10_000}))
+    with pytest.raises(httpx.HTTPStatusError, match="409") as refusal:
+        await ask(world, "POST", "/v1/orders", **ORDER, resolution_m=0.5)
+    assert refusal.value.response.json()["reason"].endswith("the finest resolution that fits now is 0.74 m")
+    await ask(world, "POST", "/v1/orders", **ORDER, resolution_m=0.74)
+    await world.books.refresh()
+    assert len(world.books.all(Order)[0].parts) == 16

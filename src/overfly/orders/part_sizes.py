@@ -40,7 +40,7 @@ class Sizes(NamedTuple):
 
     def allow(self, tiles: Sequence[Tile]) -> bool:
         is_small = len(tiles) <= side_of_part(self.tile_mb) ** 2
-        is_light = self.tile_mb * sum(tile.share for tile in tiles) <= _ROUNDING * self.part_mb
+        is_light = self.tile_mb * sum(tile.share for tile in tiles) <= self.part_mb
         return is_small and is_light and keeps_resolution(tiles, self.tile_pixels)
 
 

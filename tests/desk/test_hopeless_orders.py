@@ -4,12 +4,17 @@ from datetime import timedelta
 
 import httpx
 import pytest
+import shapely
 from msgspec.structs import replace
 
+from overfly.desk.progress import new_order
+from overfly.desk.rehearsal import Rehearsal
 from overfly.model.job import ErrorBody, Job, Quote
 from overfly.model.principal import Principal
 from overfly.model.rehearsal import Rehearsed
 from overfly.orders.order import Order
+from overfly.orders.parts import cut_into_parts
+from overfly.orders.recipes import Terms
 from tests.desk.test_clerk import NO_ROOM, played
 from tests.desk.test_edits import ask
 from tests.desk.world import EPOCH, World
@@ -86,3 +91,16 @@ async def test_a_limit_neither_hides_that_a_part_can_never_fit_nor_refuses_one_t
     await ask(world, "POST", "/v1/orders", **ORDER, resolution_m=0.74)
     await world.books.refresh()
     assert len(world.books.all(Order)[0].parts) == 16
+
+
+@pytest.mark.parametrize(("retry_after_s", "aheads_s"), [(2400, [0, 2400]), (None, [0])])
+def test_a_dry_run_waits_for_a_load_only_if_that_is_known_to_pass(
+    retry_after_s: float | None, aheads_s: list[float]
+) -> None:
+    cuts, tried = cut_into_parts([shapely.Point(0, 0)]), []
+    rehearsal = Rehearsal(new_order("k", "ada", "mosaic", Terms(), "", cuts, EPOCH), cuts, EPOCH)
+    refusal = ErrorBody("no room", refused=True, retry_after_s=retry_after_s, may_pass=True)
+    for _, rehearsed in rehearsal:
+        tried.append(rehearsed.ahead_s)
+        rehearsal.hear(Quote(0, 9000, 60, 600, 900, ()) if rehearsed.ahead_s else refusal)
+    assert tried == aheads_s

@@ -43,6 +43,16 @@ def test_a_rehearsal_foretells_the_last_arrival(tmp_path: Path, who: Principal, 
     assert quoted_s[-1] == pytest.approx(arrivals_s(order)[-1], rel=0.25)
 
 
+def test_parts_that_step_back_are_quoted_for_when_they_are_called_forward(tmp_path: Path) -> None:
+    """Whole parts leave the first overflights to smaller jobs, which here are only the order's own edges."""
+    stage = Stage(tmp_path, chain("first"))
+    stage.until("booked")
+    terms = Terms(min_sun_elevation_deg=None, tile_mb=200, deadline_s=28_000)
+    analyst = Orderer(stage, FIRST_OPERATOR, cut_into_parts([shapely.box(10, 45, 12.6, 47)]), terms)
+    quoted_s = arrivals_s(analyst.rehearse().order)
+    assert quoted_s[-1] == pytest.approx(arrivals_s(analyst.place())[-1], rel=0.25)
+
+
 def test_other_jobs_are_admitted_into_what_a_rehearsal_supposes(tmp_path: Path) -> None:
     def submit() -> None:
         if len(answers) < 6:

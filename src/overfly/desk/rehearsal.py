@@ -25,6 +25,8 @@ _REST_SHARE = 0.05
 """A rest lasts at least this share of the time since the order, so days of waiting take dozens of rounds."""
 _STALLED = timedelta(hours=3)
 """Parts that are still refused so long after the last arrival wait for something that no plan foretells."""
+_LONGEST_LOAD = timedelta(hours=12)
+"""A load that passes is waited for this long at most, before any part has fitted."""
 
 
 class Rehearsal:
@@ -41,16 +43,22 @@ class Rehearsal:
 
     def __iter__(self) -> Iterator[tuple[Job, Rehearsed]]:
         now = created = self.order.created
-        while now == created or self._may_go_on(now):
+        while True:
             self._deliver_until(now)
             yield from self._play(tries := Round(self._cuts), now)
             self.order = tries.with_refusals(self.order, now)
             now += max(tries.rest, _REST_SHARE * (now - created))
+            if not self._may_go_on(now, tries):
+                return
 
-    def _may_go_on(self, now: datetime) -> bool:
+    def _may_go_on(self, now: datetime, last: Round) -> bool:
+        """Return whether a part may yet fit, since others make room or the fleet's load is known to pass."""
         order = self.order
         is_moving = any(part.expected and now < part.expected + _STALLED for part in order.parts)
-        return is_moving and now < order.waits_until and any(map(order.wants, order.parts))
+        will_pass = now < order.created + _LONGEST_LOAD and any(
+            it.retry_after_s for it in last.refusals.values()
+        )
+        return (is_moving or will_pass) and now < order.waits_until and any(map(order.wants, order.parts))
 
     def _play(self, tries: Round, now: datetime) -> Iterator[tuple[Job, Rehearsed]]:
         late = defaultdict[Place, float](lambda: math.inf)

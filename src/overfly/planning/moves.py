@@ -92,7 +92,7 @@ class Proposer:
 
     def propose(self, request: PlanRequest) -> Proposal:
         """Plan the job in `request`, and any jobs that make way for it. The ledger is left as it was."""
-        if not (request.supposed or request.ahead_s):
+        if request.supposed is None:
             return self._propose(request)
         with self.ledger.covering(request.present_s, request.now_s), self.ledger.supposing(request.supposed):
             return self._propose(request)

@@ -134,9 +134,11 @@ class Queue:
         """Return the time to which a job that needs so many exposures of its own steps back, or 0 if it does not.
 
         Only a new job does, where smaller ones have come or have hours to come, and if there is time to call it.
+        A rehearsal foretells what happens if no more come, when the job would be called forward.
         """
         problem, policy, first_s = self._problem, self._policy, self._tier.covered_s
-        if problem.request.revision or not may_be_called(problem.request.job, policy):
+        request = problem.request
+        if request.revision or request.supposed is not None or not may_be_called(request.job, policy):
             return 0
         if not (problem.is_ahead or self._loads(head_s)[1]):
             return 0

@@ -102,6 +102,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | **What people touch** | |
 | [ordering](ordering.md) | areas, dry runs and STAPI |
 | [order desk](order-desk.md), [catalogue](catalogue.md) | orders in parts, standing orders and webhooks; finding products by place |
+| [rehearsals](rehearsals.md) | the dry run of an order in parts, and how large a part may be |
 | [items and other programs](items-and-other-programs.md) | describing a product where it lies; what GDAL, STAPI's client, ION and webhook receivers need; frozen lenders |
 | [schedules and forecasts](schedules-and-forecasts.md) | handing out each node's hours ahead, and taking in denied passes and GRIB |
 | [the map](map.md), [habits](habits.md), [paced batches](paced-batches.md) | ordering in a browser; dates, titles and a light client; a batch over its fair share |

@@ -60,6 +60,12 @@ The oversize piece is not yet stored there at that moment, so the event names it
 At first a sender told of every lost slot. Those messages shifted the random delays of `test_sites_that_are_paused_again_and_again...`, which then failed: a spare for a copy that was only thought lost took its own job's slot, and the repair was for no lost pass.
 That weakness is older. Before any of this, the test failed on two of eight other seeds. A sender now tells only where the receiver has said that it was pushed, which also spares stations that lag.
 
+## A repair that starved
+
+Of 400 new seeds from all families, 100002048031061 broke promise 1, before these changes as after. A site lost its disk at 715 s, and not one product was copied until 12,000 s.
+A repair that is behind keeps new bookings off the lines. But it ranked below the data of jobs that had lost their slots, and lags made more of that than the lines carried.
+A copy for a site that is behind now goes first in idle time. Once the site has had its share, copies wait again. Slots still come first.
+
 ## The main job
 
 Hour 13 of the reference day under churn, with 539 jobs, one run each on a busy machine: p95 59.0 min before and 58.6 after, and 288 s of CPU against 240. The run before went on for longer.

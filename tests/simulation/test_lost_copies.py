@@ -2,12 +2,14 @@
 
 import math
 from collections.abc import Callable
+from itertools import permutations
 from pathlib import Path
 
 import pytest
 
 from overfly.ground.network import messages as msg
 from overfly.ground.network.calls import Calls
+from overfly.ground.network.line_queue import Crossing
 from overfly.ground.products import store
 from overfly.model import fleet
 from overfly.model.future import spawn
@@ -64,6 +66,18 @@ def test_lost_products_come_before_new_jobs_on_a_full_line(tmp_path: Path) -> No
             admitted_while_behind += len(stage.all("booked", revision=1)) - before
     assert all(sum(key in products_at(stage, site) for site in stage.world.fleet.sites) >= 2 for key in keys)
     assert admitted_while_behind and not stage.all("refused")
+
+
+def test_lost_products_are_copied_again_though_data_without_slots_fills_the_lines(tmp_path: Path) -> None:
+    stage, keys = with_products(tmp_path, "ground-slow-lines", 3)
+    sites = stage.world.fleet.sites
+    erased = next(site for site in sites if products_at(stage, site))
+    for sender, peer in permutations(sites, 2):
+        for _ in range(300):
+            stage.world.machines[sender].core.line.carry(Crossing(peer, 1000, lambda: True, lambda: None))
+    stage.strike("dropout", erased, for_s=300)
+    stage.run(HOUR_S)
+    assert all(sum(key in products_at(stage, site) for site in sites) >= 2 for key in keys)
 
 
 def test_a_copy_is_waited_for_as_long_as_its_bytes_keep_coming(

@@ -54,7 +54,9 @@ class ComputingStation(StationCore, Worker):
     def __init__(self, host: StationHost, fleet: Fleet, contacts: ContactPlan) -> None:
         super().__init__(host, fleet, contacts)
         self.line = Line(host, fleet, self.tell)
-        self._sender = ProductSender(host, self.line, self.calls, self.products, self.send_product)
+        self._sender = ProductSender(
+            host, self.line, self.calls, self.products, self.send_product, self.membership.behind_with_repairs
+        )
         self.links.add_line(self._transmit)
         # A line has no contacts, so a signal may outlast a restart. It must not then match another piece's number.
         self.custody.sequence = round(1000 * self.boot_s) << 20

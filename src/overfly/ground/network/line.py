@@ -6,8 +6,9 @@ sent when the last turn is over, so a station that fails meanwhile has sent or r
 
 A piece with a reserved slot has its turns in that slot, at both ends. All else gets idle time, and turns are so short
 that one of those cannot make a piece miss its slot. In idle time, the jobs that are under way come before copies of
-delivered products. A piece may still be on its way when a repair gives its slot to another job, so of two slots that
-overlap, the one that was booked later goes first. A turn that is refused, or that has no answer, is asked for again.
+delivered products, unless a site's repair is behind: see `products/fetcher.py`. A piece may still be on its way when a
+repair gives its slot to another job, so of two slots that overlap, the one that was booked later goes first. A turn
+that is refused, or that has no answer, is asked for again.
 
 If an oversize piece costs another its slot, that is logged at the end of the line which the two have shared.
 
@@ -106,6 +107,16 @@ class Line:
         ready_s = max(now_s, slot.start_s) if slot else now_s
         self.queue.add(Queued(crossing, slot, ready_s, duration_s, duration_s))
         self._advance()
+
+    def hurry(self, crossing: Crossing) -> None:
+        """Put a copy of a product ahead of all else that waits for idle time."""
+        if not crossing.is_under_way:
+            if queued := next((queued for queued in self.queue if queued.crossing is crossing), None):
+                self.queue.discard(queued)
+            crossing.is_under_way = True
+            if queued:
+                self.queue.add(queued, first=True)
+            self._advance()
 
     def awaits(self, turn_id: str, station: str) -> bool:
         """Return whether `station` has been asked for that turn, and has yet to answer."""

@@ -4,7 +4,8 @@ A copy that a site is to keep is never given up for being slow, only for standin
 other, so that they neither fill the holder's buffers nor share a limited line, where each is of use only when whole.
 
 Copies get only the lines' idle time. If that gives them less than their share, the repair is *behind*, and new jobs
-may book only the rest of the lines' time until it has caught up.
+may book only the rest of the lines' time until it has caught up. Its copies then come first in idle time, too, since
+the data of jobs that have lost their slots can fill that for hours.
 """
 
 import math

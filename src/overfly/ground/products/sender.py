@@ -30,11 +30,19 @@ _Requests = dict[str, tuple[Fetch, float]]
 
 class ProductSender:
     def __init__(
-        self, clock: Clock, line: Line, calls: Calls, products: ProductStore, send: Callable[[Fetch], None]
+        self,
+        clock: Clock,
+        line: Line,
+        calls: Calls,
+        products: ProductStore,
+        send: Callable[[Fetch], None],
+        sites_behind: Callable[[], list[str]],
     ) -> None:
-        """`send` answers a request with its bytes at once."""
+        """`send` answers a request with its bytes at once. `sites_behind` names the sites whose repair is behind."""
         self._clock, self._line, self._calls, self._products, self._send = clock, line, calls, products, send
+        self._sites_behind = sites_behind
         self._queued: dict[_Wanted, _Requests] = {}
+        self._crossings: dict[_Wanted, Crossing] = {}
 
     def serve(self, request: Fetch) -> None:
         wanted = _Wanted(request.caller, request.key, request.part, request.purpose)
@@ -45,7 +53,7 @@ class ProductSender:
         requests[request.call_id] = request, self._clock.now()
         self._calls.reply(request, QUEUED)
         if is_new:
-            crossing = Crossing(
+            crossing = self._crossings[wanted] = Crossing(
                 request.caller,
                 request.delivery.part_mb,
                 partial(self._is_wanted, wanted, requests),
@@ -54,15 +62,18 @@ class ProductSender:
                 is_for_client=request.purpose == "client",
             )
             self._line.carry(crossing)
+        if request.purpose == "copy" and wanted in self._crossings and request.caller in self._sites_behind():
+            self._line.hurry(self._crossings[wanted])
 
     def _is_wanted(self, wanted: _Wanted, requests: _Requests) -> bool:
         since_s = self._clock.now() - 3 * SILENT_WALL_S * self._clock.speed
         for call_id in [call_id for call_id, (_, at_s) in requests.items() if at_s < since_s]:
             del requests[call_id]
         if not requests and self._queued.get(wanted) is requests:
-            del self._queued[wanted]
+            del self._queued[wanted], self._crossings[wanted]
         return bool(requests)
 
     def _crossed(self, wanted: _Wanted) -> None:
+        del self._crossings[wanted]
         for request, _ in self._queued.pop(wanted).values():
             self._send(request)

@@ -77,7 +77,8 @@ def test_a_scarce_turn_goes_to_the_newest_caller_that_is_still_there(monkeypatch
 
     async def scenario() -> list[object]:
         accepting = asyncio.create_task(accept_for_ever(listener, limit, serve, is_tls=True))
-        await until(lambda: len(asyncio.all_tasks()) == 2 + len(callers) and bool(served))
+        before = len(asyncio.all_tasks())
+        await until(lambda: len(asyncio.all_tasks()) == before + len(callers))
         await asyncio.sleep(0)
         callers.pop().close()
         limit.discard(served[0])
@@ -88,7 +89,9 @@ def test_a_scarce_turn_goes_to_the_newest_caller_that_is_still_there(monkeypatch
     with ExitStack() as held:
         listener = held.enter_context(socket.create_server(("127.0.0.1", 0), backlog=128))
         callers = [held.enter_context(socket.create_connection(listener.getsockname())) for _ in range(41)]
-        assert uvloop.run(scenario()) == [callers[place].getsockname() for place in (0, 1, -1, -2)]
+        assert uvloop.run(asyncio.wait_for(scenario(), 60)) == [
+            callers[place].getsockname() for place in (0, 1, -1, -2)
+        ]
 
 
 def served_amid_strangers(monkeypatch: pytest.MonkeyPatch, *, has_called_before: bool) -> list[str]:

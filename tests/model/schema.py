@@ -78,7 +78,7 @@ def _described(kind: Any) -> str:
 
 def _field(owner: type, field: msgspec.structs.FieldInfo) -> str:
     # A message that carries one of an unknown kind is skipped as a whole. A record that did could not be read.
-    kinds = (owner, *get_args(field.type)) if isinstance(field.type, UnionType) else (object,)
+    kinds = (owner, *get_args(field.type)) if get_origin(field.type) in (Union, UnionType) else (object,)
     if all(isinstance(kind, type) and issubclass(kind, Message) for kind in kinds):
         return "any message"
     if field.required:

@@ -37,6 +37,10 @@ def posing(folder: Path, node: str, as_node: str) -> Path:
     return copy
 
 
+BAD_RECORD = {"TLS: DECRYPTION_FAILED_OR_BAD_RECORD_MAC"}, {"TLS: RECORD_LAYER_FAILURE"}
+"""What OpenSSL calls a record that was altered or replayed. Its later versions use the second name."""
+
+
 def rejections(core: Listener) -> set[object]:
     return {line["why"] for line in core.failures if line["event"] == "rejected"}
 
@@ -109,7 +113,7 @@ async def test_a_replayed_custody_signal_is_rejected(bench: Bench) -> None:
     bench.tap.towards[A].write(signal)
     await bench.run_to(13)
     assert [bundle for _, bundle in a.received] == [CustodySignal((1,))]
-    assert rejections(a) == {"TLS: DECRYPTION_FAILED_OR_BAD_RECORD_MAC"}
+    assert rejections(a) in BAD_RECORD
 
 
 @on_bench((10, 100))
@@ -118,7 +122,7 @@ async def test_a_forged_custody_signal_is_rejected(bench: Bench) -> None:
     bench.tap.towards[A].write(signal[:-20] + bytes([signal[-20] ^ 3]) + signal[-19:])
     await bench.run_to(13)
     assert len(a.received) == 1 and a.transcript[-1][1] == "broken"
-    assert rejections(a) == {"TLS: DECRYPTION_FAILED_OR_BAD_RECORD_MAC"}
+    assert rejections(a) in BAD_RECORD
 
 
 @on_bench((10, 100), (200, 300))

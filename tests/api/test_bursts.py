@@ -8,16 +8,17 @@ import aiohttp
 import pytest
 
 from overfly.aio.bridge import awaited
-from overfly.api import pacing
+from overfly.api import pacing, returns
+from overfly.api.tries import GRANT
 from overfly.client import Client
-from overfly.ground.network.calls import BUSY
+from overfly.ground.network.calls import BUSY, UNSURE
 from overfly.ground.network.first_try import ThisTry
 from overfly.ground.network.tickets import IsWaiting
 from overfly.ground.network.turned_away import mark_of
 from overfly.model.confirming import HEADER, WAITED, confirming
 from overfly.model.errors import NoAnswer
 from overfly.model.future import Future, spawn
-from overfly.model.job import Answer
+from overfly.model.job import Answer, Grant
 from tests.api.test_api import RECORD, EchoService, on_any_machine, with_api  # noqa: F401
 
 
@@ -105,7 +106,7 @@ def test_the_client_outlasts_a_full_queue_and_says_how_long_it_has_waited(
 
 
 def test_a_crowd_is_asked_back_ever_later_but_an_urgent_job_is_not(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(pacing, "RETURNS_PER_S", 1)
+    monkeypatch.setattr(returns, "RETURNS_PER_S", 1)
     monkeypatch.setattr(pacing, "REQUESTS_PER_S", 1e6)
     monkeypatch.setattr("overfly.security.leaky_bucket.time", SimpleNamespace(monotonic=lambda: 0.0))
 
@@ -146,3 +147,39 @@ def test_an_urgent_job_passes_the_orders_that_fill_a_site(monkeypatch: pytest.Mo
         return [await lane.take_turn(name, 0, is_urgent=is_urgent) for name, is_urgent in asked]
 
     assert asyncio.run(scenario()) == [True, False, True, False]
+
+
+def test_tries_beyond_the_leaders_credits_never_reach_the_site(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(pacing, "time", SimpleNamespace(monotonic=lambda: 0.0))
+
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        async def order(**job: object) -> int:
+            async with session.post(f"{url}/v1/jobs", json=job, headers={WAITED: "100"}) as response:
+                assert GRANT not in response.headers
+                return response.status
+
+        service.answer = Answer(201, RECORD, grant=Grant(0, 0, patience=0.5))
+        assert [await order() for _ in range(10)] == [201, 201, *[503] * 8], "one in a round needs no credit"
+        assert len(service.asked) == 2
+        assert [await order(priority="urgent"), await order(deadline_s=150)] == [201, 201]
+
+    with_api(scenario)
+
+
+def test_every_503_says_when_to_come_back_and_that_grows_with_the_crowd(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr(returns, "RETURNS_PER_S", 0.1)
+    monkeypatch.setattr("overfly.security.leaky_bucket.time", SimpleNamespace(monotonic=lambda: 0.0))
+    monkeypatch.setattr(pacing, "REQUESTS_PER_S", 1e6)
+
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        async def wait_s(headers: dict[str, str]) -> int:
+            async with session.post(f"{url}/v1/jobs", json={}, headers=headers) as response:
+                return int(response.headers["Retry-After"])
+
+        service.answer = UNSURE
+        assert [await wait_s({WAITED: "0"}) for _ in range(8)] == [1, 10, 20, 30, 40, 50, 60, 60]
+        assert await wait_s({}) == 10, "a client that states no wait is taken to be back soon"
+
+    with_api(scenario)

@@ -92,3 +92,30 @@ def test_a_site_that_was_paused_counts_the_wait_before_its_pause(tmp_path: Path,
     first_s, answer = resent_after(Services(tmp_path), "pause", stood_wall_s)
     assert answer.code == 201
     assert 0 <= round(answer.record.start_s - first_s - NOT_BEFORE_S) <= 60
+
+
+def test_a_site_that_has_restarted_refuses_no_job_for_later(tmp_path: Path) -> None:
+    first_s, answer = resent_after(Services(tmp_path), "reboot")
+    assert answer.code == 201
+    assert 0 <= round(answer.record.start_s - first_s - NOT_BEFORE_S) <= 60
+
+
+@pytest.mark.parametrize("struck", ["the leader", "every site"])
+def test_no_job_for_later_is_refused_for_a_wait_that_spans_a_restart(tmp_path: Path, struck: str) -> None:
+    stage = Services(tmp_path)
+    stage.run(600)
+    first_s, speed, leader = stage.now_s, stage.world.timeline.speed, stage.leader()
+    stage.run(8000)
+    stage.strike(
+        "reboot", *([leader] if struck == "the leader" else stage.world.fleet.sites), for_s=3 * speed
+    )
+    stage.run(10 * speed)
+    job, service = (
+        chain(not_before_s=NOT_BEFORE_S, deadline_s=3600),
+        stage.world.machines[leader].core.service,
+    )
+    [answer] = stage.hear(
+        [service.submit(job, FIRST_OPERATOR, this_try=ThisTry((stage.now_s - first_s) / speed))]
+    )
+    assert answer.code == 201
+    assert round(answer.record.start_s - first_s) >= NOT_BEFORE_S

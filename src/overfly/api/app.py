@@ -31,6 +31,7 @@ from overfly.api.pacing import with_pacing
 from overfly.api.products import product_routes
 from overfly.api.public import public_pages
 from overfly.api.replies import as_json
+from overfly.api.returns import with_returns
 from overfly.api.sessions import with_sessions
 from overfly.api.stapi import with_stapi
 from overfly.api.statuses import with_statuses
@@ -60,7 +61,7 @@ def make_front(
     limited = Batches(with_confirmations(with_limits(paced)), paced, now)
     public = with_links(public_pages(site), with_limits(site), tokens)
     front = with_haste_curbed(guard(with_statuses(limited, records, archived), public, tokens, reject))
-    return with_sessions(front, run, other_fleets_ports, tokens.hash_of)
+    return with_sessions(with_returns(front), run, other_fleets_ports, tokens.hash_of)
 
 
 def _without_stray_input(site: ASGIApp) -> ASGIApp:

@@ -6,9 +6,10 @@ from overfly.aio.bridge import awaited
 from overfly.api.access import holder_of
 from overfly.api.downloads import send_product
 from overfly.api.replies import json_body, key_in, respond
-from overfly.api.tries import try_of
+from overfly.api.tries import GRANT, try_of
 from overfly.api.waiting import waiting_for
 from overfly.ground.service.jobs import JobService
+from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.future import spawn
 
@@ -22,7 +23,11 @@ def job_routes(service: JobService) -> APIRouter:
         seconds since the first.
         """
         job, who = await json_body(request), holder_of(request)
-        return respond(await awaited(service.submit(job, who, waiting_for(request), try_of(request))))
+        this_try = try_of(request)
+        response = respond(answer := await awaited(service.submit(job, who, waiting_for(request), this_try)))
+        if answer.grant and this_try.has_credit:
+            response.headers[GRANT] = codec.encode(answer.grant).hex()
+        return response
 
     @routes.post("/v1/quotes")
     async def dry_run(request: Request) -> Response:

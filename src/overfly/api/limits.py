@@ -16,6 +16,7 @@ from typing import NamedTuple
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from overfly.api.replies import BODY_BYTES, as_json, too_large
+from overfly.api.returns import Returns
 from overfly.api.waiting import IS_WAITING
 from overfly.model.new_orbits import ORBITS, ORBITS_BYTES
 from overfly.model.principal import Principal
@@ -49,18 +50,21 @@ ALLOWANCES = {"analyst": _MODEST, "observer": _MODEST, "operator": Allowance(409
 BURST_WALL_S = 1.0
 """How many seconds' worth of unused rate a token can save up for a burst."""
 
-_BUSY = "this token is asking too much of this site at once; ask again in a second"
+_BUSY = "this token is asking too much of this site at once; ask again shortly"
 
 
 def with_limits(site: ASGIApp) -> ASGIApp:
     accounts: dict[tuple[str, str], _Account] = {}
+    returns = Returns()
 
     async def limited(scope: Scope, receive: Receive, send: Send) -> None:
         holder: Principal = scope["holder"]
         if (who := (holder.role, holder.name)) not in accounts:
             accounts[who] = _Account(site, ALLOWANCES[holder.role])
         if not await accounts[who].serve(scope, receive, send):
-            await as_json(503, {"reason": _BUSY}, {"Retry-After": "1"})(scope, receive, send)
+            await as_json(503, {"reason": _BUSY}, {"Retry-After": returns.retry_after(scope)})(
+                scope, receive, send
+            )
 
     return limited
 

@@ -65,6 +65,7 @@ class _Relayed(TypedDict, total=False):
     crowded_wall_s: float
     turned_away: list[int]
     queued_s: float
+    has_credit: bool
     by_link: bool
     rehearsed: Rehearsed | None
 

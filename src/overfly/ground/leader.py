@@ -3,8 +3,11 @@
 from collections.abc import Awaitable, Callable
 from functools import partial
 
+from msgspec.structs import replace
+
 from overfly.ground.bugs import RemoteBug
 from overfly.ground.network import messages as msg
+from overfly.ground.network.calls import BUSY
 from overfly.ground.network.tickets import Overtaken
 from overfly.ground.network.turned_away import TurnedAway, mark_of
 from overfly.ground.records.writer import Deposed
@@ -74,9 +77,19 @@ class Leader:
 
     async def _admit(self, request: msg.Admit, crowded_s: float) -> Answer:
         answer = await self._ask_owner(request.job.key, Call(request, crowded_s))
+        mark, now_s = mark_of(request.who.owner, request.job.key), self.state.now_s
         if answer.record or answer.is_refusal:
-            self._turned_away.forget(mark_of(request.who.owner, request.job.key))
-        return answer
+            self._turned_away.forget(mark)
+        elif (
+            answer.limit == BUSY.limit
+        ):  # Its next tries may get no credit, and its shard would then forget it.
+            self._turned_away.add(
+                {mark: now_s - request.received_s}, now_s, self.state.membership.first_tries.retry_s
+            )
+        grant = self.sequencer.admissions.intake.grant(
+            request.caller, request.who, is_urgent=request.job.priority == "urgent"
+        )
+        return replace(answer, grant=grant)
 
     async def _ask_owner(self, key: str, call: Call) -> Answer:
         try:

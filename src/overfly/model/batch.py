@@ -8,7 +8,7 @@ import msgspec
 from msgspec import Struct
 
 from overfly.model.decoding import UNDECODABLE
-from overfly.model.job import ErrorBody, JobRecord
+from overfly.model.job import DEFAULT_DEADLINE_S, ErrorBody, JobRecord
 
 BATCHES = "/v1/batches"
 CONFIRMATIONS = f"{BATCHES}/confirmations/"
@@ -40,6 +40,7 @@ class JobHead(Struct, frozen=True):
 
     key: str | None = None
     priority: str = "routine"
+    deadline_s: float = DEFAULT_DEADLINE_S
 
     @classmethod
     def of(cls, encoded: bytes) -> "JobHead":

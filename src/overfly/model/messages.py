@@ -373,6 +373,8 @@ class Telemetry(Message, frozen=True, tag=0):
     unbacked: Unbacked | None = None
     forgone: tuple[tuple[str, float], ...] = ()
     """The peer and the start of each contact that is not over, and of which the satellite has heard too late."""
+    is_slow: bool = False
+    """Whether its host is too slow for the clock: see `satellite/slowness.py`."""
 
 
 COMPRESS_FROM_BYTES = 8000

@@ -27,6 +27,8 @@ Work = Literal["timer", "store", "capture", "tasks", "spool", "plug_in", "record
 
 REPEAT_S = 600
 """The shortest mission time between two reports of one node's late timers that name the same job."""
+LAG_LASTS_S = 3600
+"""A node that lags misses most of its contacts, so this long may pass until it says so again."""
 
 
 def tolerance_s(settings: Settings) -> float:

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from overfly.ground.estimation.holders import Holders
 from overfly.model.incident import Failure
 from overfly.model.messages import Detour, DetourKey, Holding, Report, Run, StepError, Telemetry
+from overfly.model.overruns import LAG_LASTS_S
 from overfly.model.plan import Output
 
 NO_ATTEMPT = 0
@@ -22,8 +23,6 @@ NO_ATTEMPT = 0
 TRIES = 8
 """A job fails once so many attempts at one step have met an error that may pass. Several nodes may share a host."""
 _TRIES_SAVED = 8 * TRIES
-_LAG_LASTS_S = 3600
-"""A node that lags misses most of its contacts, so this long may pass until it says so again."""
 
 
 class SatelliteReport(NamedTuple):
@@ -129,7 +128,7 @@ class JobTelemetry:
 
     def is_slowed_by_hosts(self, now_s: float) -> bool:
         """Return whether the job's nodes lag. That may cost it time, but none of its tries."""
-        return now_s < self.lagged_s + _LAG_LASTS_S
+        return now_s < self.lagged_s + LAG_LASTS_S
 
     def ends_after_cuts_s(self) -> dict[Output, float]:
         """Return when each attempt ended that has completed a step which was once cut short."""

@@ -61,7 +61,13 @@ class PlanRequests:
         if not self.precautions.trusts_trail:
             progress = replace(progress, trail=())
         avoid = (
-            (self._state.to_avoid() | self.precautions.crowded_out() | self._full_disks()) - in_use
+            (
+                self._state.to_avoid()
+                | self._state.slow_to_avoid()
+                | self.precautions.crowded_out()
+                | self._full_disks()
+            )
+            - in_use
         ).union(leaving, self.precautions.to_avoid(progress, is_lenient=asked.terms.caution == "lenient"))
         contacts = self._state.detector.broken_contacts(from_s)
         broken = frozenset(c for c in contacts if avoid.isdisjoint((c.witness, c.peer)))

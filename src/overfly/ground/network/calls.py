@@ -5,6 +5,8 @@ from dataclasses import dataclass
 from itertools import count
 from typing import Concatenate, ParamSpec
 
+from msgspec.structs import replace
+
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Admit, HungUp, Message, Reply, Request
 from overfly.ground.network.tickets import OVERTAKEN, IsWaiting, Ticket, ticket_in
@@ -19,6 +21,11 @@ BUSY = Answer(
     reason="ground control has more requests than it can take just now; ask again shortly",
     limit="queue",
     retry_after_wall_s=1,
+)
+TOO_SLOW = replace(
+    BUSY,
+    reason="the satellites' hosts are too slow for the fleet's clock, so no job is admitted until they keep up; "
+    "ask again later, or have an operator lower the speed or add hosts",
 )
 QUEUED = Answer(202)
 """An answer that only says that the data is waiting for its time on the line."""

@@ -46,6 +46,8 @@ class ThisTry(NamedTuple):
     """For how long the job has waited at this site, in a batch."""
     turned_away: Collection[int] = ()
     """The marks of the jobs that this site has turned away since it last took a try: see `turned_away.py`."""
+    has_credit: bool = False
+    """Whether it has got its credit from the API process: see `service/credits.py`."""
 
 
 class Troubles(NamedTuple):

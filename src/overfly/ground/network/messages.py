@@ -117,7 +117,7 @@ class Heartbeat(codec.Message, frozen=True):
     renews: int = 0
     """The term that the leader has ended by choice to begin this one, if it has."""
     is_behind: bool = False
-    """Whether the leader has more to read than it can: see `service/gate.py`."""
+    """Whether the leader has more to read than it can: see `service/credits.py`."""
     lacks_records: bool = False
     """Whether the sender has for a while been unable to read the job records or the archive."""
     is_placing: bool = False

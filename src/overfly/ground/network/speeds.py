@@ -1,4 +1,4 @@
-"""Tells how much mission time has surely passed in some wall time, on a clock that may have been slowed or stopped."""
+"""Converts the wait that a client states to mission time, on a clock that may have been slowed or stopped."""
 
 from collections import deque
 from typing import NamedTuple
@@ -17,12 +17,9 @@ class _Span(NamedTuple):
 
 class Speeds:
     def __init__(self, host: StationHost) -> None:
-        """A cluster's clock follows the wall clock. Any other may have stood until this station started."""
         self._host, self._ticked_s, self._ticked_wall_s = host, host.now(), host.wall_s()
-        self._spans = deque(
-            [_Span(0 if host.is_in_cluster else host.now(), host.speed)], maxlen=_CHANGES_KEPT
-        )
-        """From when the clock has had each speed, with the latest last."""
+        self._spans = deque([_Span(0, host.speed)], maxlen=_CHANGES_KEPT)
+        """From when the clock has had each speed, with the latest last. The first is assumed for all earlier time."""
 
     def tick(self, *, has_woken: bool) -> None:
         """Note the clock's speed. While this station was paused, the clock may have stood too."""
@@ -35,8 +32,12 @@ class Speeds:
             self._spans.append(_Span(now_s if speed > before else self._ticked_s, speed))
         self._ticked_s, self._ticked_wall_s = now_s, wall_s
 
-    def passed_s(self, wall_s: float, until_s: float) -> float:
-        """Return the least mission time that the `wall_s` before the mission time `until_s` can have taken."""
+    def passed_s(self, wall_s: float, until_s: float, running_s: float) -> float:
+        """Return the mission time that the `wall_s` before `until_s` have taken.
+
+        The fleet has run since `running_s`. Nothing earlier counts, since the clock stands while a fleet is stopped.
+        That of a cluster follows the wall clock even then.
+        """
         time_s = until_s
         for from_s, speed, is_seen in reversed(self._spans):
             span_s = max(0.0, time_s - from_s)
@@ -46,4 +47,4 @@ class Speeds:
                 time_s -= wall_s * speed if is_seen else 0
                 break
             time_s, wall_s = time_s - span_s, wall_s - span_s / speed
-        return until_s - time_s
+        return until_s - (time_s if self._host.is_in_cluster else max(time_s, min(running_s, until_s)))

@@ -1,6 +1,7 @@
 """Queues requests for the planner workers, and has each one planned until its plan can be committed."""
 
 import math
+from bisect import insort
 from collections import deque
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -106,19 +107,33 @@ class PlannerQueue:
         may_overbook: bool = True,
         propose: Propose | None = None,
         is_wanted: Callable[[], bool] = lambda: True,
+        next_try: Callable[[], Awaitable[None]] | None = None,
     ) -> PlanChange | Refusal:
         """Queue for a planner, and return a plan that delivers by `by_s`, or a `Refusal`.
 
         The plan is already committed to the ledger, unless this is a dry run. A repair reserves storage for its job's
         data even where there is no room. Unless `may_overbook`, such a plan is refused.
 
-        A plan is committed only at a moment when it `is_wanted`, and is otherwise made again.
+        A plan is committed only at a moment when it `is_wanted`. That of a new job is otherwise kept for its client's
+        `next_try`, and is not begun before one. Any other is made again.
 
         Jobs that make way are sent their new plans, as is the job of an `EXCHANGE`. All are saved in one write.
         """
         await (turn := self.triage.queue(priority, job, slack_s)).begun
         self._began_s.append(began_s := self._host.now())
         over: Future[None] = Future()
+
+        async def await_client() -> None:
+            """Lend the worker out meanwhile. That time is no part of the turn's."""
+            nonlocal began_s
+            if next_try and not is_wanted():
+                self._began_s.remove(began_s)
+                left_s = self._host.now()
+                try:
+                    await self.triage.lend_turn(next_try())
+                finally:
+                    insort(self._began_s, began_s := began_s + self._host.now() - left_s)
+
         try:
             kind = priority, len(job.steps) // _STEPS_PER_KIND
             return await self._plan_until_committed(
@@ -127,6 +142,7 @@ class PlannerQueue:
                 by_s,
                 over,
                 is_wanted,
+                await_client,
                 commit=priority != Priority.DRY_RUN,
                 may_overbook=may_overbook,
                 propose=propose or self._host.planners.plan,
@@ -169,6 +185,7 @@ class PlannerQueue:
         by_s: float,
         over: Future[None],
         is_wanted: Callable[[], bool],
+        await_client: Callable[[], Awaitable[None]],
         *,
         commit: bool,
         may_overbook: bool,
@@ -185,6 +202,7 @@ class PlannerQueue:
         for _ in range(_EXCHANGE_TRIES if is_exchange else self._policy.max_tries):
             while self._right_of_way and commit and not is_repair:
                 await self.triage.give_way(self._right_of_way[0])
+            await await_client()
             if not self._state.term.is_open:
                 break
             asked_s = host.now()
@@ -221,6 +239,8 @@ class PlannerQueue:
                 lost = None if is_exchange else LostPlan.of(request.job, plan)
             change = PlanChange(plan, proposal.moved)
             last_s = request.now_s + stale_s - self._lead.saving_s
+            if host.now() <= last_s:
+                await await_client()
             if commit:
                 await self._wait_for_unsaved(change, last_s)
             crossed = {node for new in change.plans for node in outages.crossing(new, request.now_s)}

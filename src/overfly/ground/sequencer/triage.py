@@ -12,6 +12,7 @@ Every rank is a time in the queue, so no request waits for ever.
 import math
 from bisect import insort
 from collections import Counter
+from collections.abc import Awaitable
 from dataclasses import dataclass, field
 from enum import IntEnum
 from functools import partial
@@ -122,6 +123,15 @@ class Triage:
                 self._hand_out()
 
         self._state.term.at(self._host, self._host.now() + self._state.wall(BEAT_WALL_S), lend)
+
+    async def lend_turn(self, until: Awaitable[None]) -> None:
+        """Let others have the caller's turn while it waits for something other than a worker."""
+        self._lent += 1
+        self._hand_out()
+        try:
+            await until
+        finally:
+            self._lent -= 1
 
     async def give_way(self, until: Future[None]) -> None:
         self._giving_way += 1

@@ -8,6 +8,8 @@ else's job is answered with 403 and no record, and submitting a job under its ke
 jobs are identical.
 """
 
+import math
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from msgspec import UNSET, UnsetType
@@ -18,20 +20,20 @@ from overfly.ground.network.first_try import ThisTry
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Admit, AskRuns, Cancel, DryRun
 from overfly.ground.network.tickets import IsWaiting, always_waiting
-from overfly.ground.network.turned_away import mark_of
+from overfly.ground.network.turned_away import TurnedAway, mark_of
 from overfly.ground.products.store import ProductStore
 from overfly.ground.records.catalogue import Catalogue
 from overfly.ground.records.registry import Expired, Registry
 from overfly.ground.records.removals import Removals
 from overfly.ground.repeats import answer_cancel, answer_repeat
+from overfly.ground.service.credits import Credits
 from overfly.ground.service.entry_points import answered
-from overfly.ground.service.gate import Gate
 from overfly.model import codec
 from overfly.model.errors import InputError, Unavailable
 from overfly.model.expiry import DELETED
 from overfly.model.fleet import Fleet
 from overfly.model.history import JobHistory
-from overfly.model.job import Answer, JobRecord, Quote
+from overfly.model.job import Answer, Grant, Job, JobRecord, Quote
 from overfly.model.job_format import job_for_any_fleet, parse_job
 from overfly.model.listing import Changes, Page, Query
 from overfly.model.messages import Run
@@ -43,6 +45,7 @@ from overfly.model.timeouts import BEAT_WALL_S, HUNG_WALL_S, LEADER_WALL_S, ROUN
 DATED_WALL_S = HUNG_WALL_S
 """The wait for a job that is made from dates. Its client's next try makes another, which would be planned anew."""
 _PLAIN = ThisTry()
+_NO_ROOM = Grant(0, 0, math.inf)
 
 
 @dataclass(eq=False)
@@ -59,7 +62,9 @@ class JobService:
     _removals: Removals
 
     def __post_init__(self) -> None:
-        self._gate = Gate(self._host, self._membership)
+        self._credits = Credits(self._host.wall_s)
+        self._untold = TurnedAway()
+        """The jobs that this site has turned away since it last passed a try to the leader."""
 
     def now(self) -> float:
         return self._host.now()
@@ -79,7 +84,7 @@ class JobService:
         If there is no leader, answer only if the job's key is already in use, and otherwise with 503.
         """
         received_s, speed = self._host.now(), self._host.speed
-        self._gate.note_turned_away(this_try.turned_away, this_try.crowded_wall_s * speed)
+        self._note_turned_away(this_try.turned_away, this_try.crowded_wall_s * speed)
         try:
             job = replace(parse_job(raw, self.fleet), dates_s=dates_s)
         except InputError:
@@ -90,32 +95,49 @@ class JobService:
                     return answer
             raise
         # If this site was just paused, the request may be hours old, and the job's time must not count from now.
-        if self._membership.leader is not None and not self._membership.has_just_woken:
-            if not self._gate.lets_in(who.name, job):
-                self._gate.note_turned_away([mark_of(who.owner, job.key)], this_try.queued_s)
-                return BUSY
-            wall_s = DATED_WALL_S if dates_s else LEADER_WALL_S
-            came_s = received_s - this_try.queued_s
-            # A client begins to count before its first try has left, and no capture may come too early.
-            waited_wall_s = max(0.0, (this_try.waited_wall_s or 0) - BEAT_WALL_S)
-            answer = await self._calls.ask_for_change(
-                wall_s,
-                is_waiting,
-                Admit,
-                job,
-                received_s,
-                who,
-                left=this_try.left,
-                until_s=received_s + wall_s * speed,
-                tried_s=self._membership.first_tries.tried_s(this_try, received_s),
-                queued_s=min(received_s, this_try.queued_s),
-                turned_away_s=self._gate.hand_over_turned_away(),
-                surely_waited_s=self._membership.speeds.passed_s(waited_wall_s, came_s),
-            )
-            self._gate.note(who.name, job, answer)
-            return answer
-        record = await self._registry.shown(job.key)
-        return answer_repeat(record, job, who) if record else UNSURE
+        if self._membership.leader is None or self._membership.has_just_woken:
+            record = await self._registry.shown(job.key)
+            return answer_repeat(record, job, who) if record else UNSURE
+        if this_try.has_credit:
+            return await self._ask_leader(job, who, is_waiting, this_try, received_s)
+        is_urgent, waited_wall_s, answer = job.priority == "urgent", this_try.waited_wall_s or 0, UNSURE
+        if not self._credits.take(
+            who.owner, is_urgent=is_urgent, waited_wall_s=waited_wall_s, deadline_s=job.deadline_s
+        ):
+            self._note_turned_away([mark_of(who.owner, job.key)], this_try.queued_s)
+            return BUSY
+        try:
+            return (answer := await self._ask_leader(job, who, is_waiting, this_try, received_s))
+        finally:
+            self._credits.give_back(who.owner, answer.grant, is_urgent=is_urgent)
+
+    async def _ask_leader(
+        self, job: Job, who: Principal, is_waiting: IsWaiting, this_try: ThisTry, received_s: float
+    ) -> Answer:
+        """Pass a try on. A leader that says that it is behind, and does not answer, has room for no more."""
+        wall_s, came_s = DATED_WALL_S if job.dates_s else LEADER_WALL_S, received_s - this_try.queued_s
+        # A client begins to count before its first try has left, and no capture may come too early.
+        waited_wall_s = max(0.0, (this_try.waited_wall_s or 0) - BEAT_WALL_S)
+        running_s = min(self._membership.live_product_sites().values(), default=received_s)
+        answer = await self._calls.ask_for_change(
+            wall_s,
+            is_waiting,
+            Admit,
+            job,
+            received_s,
+            who,
+            left=this_try.left,
+            until_s=received_s + wall_s * self._host.speed,
+            tried_s=self._membership.first_tries.tried_s(this_try, received_s),
+            queued_s=min(received_s, this_try.queued_s),
+            turned_away_s=self._untold.hand_over(self._host.now()),
+            surely_waited_s=self._membership.speeds.passed_s(waited_wall_s, came_s, running_s),
+        )
+        lead = self._membership.lead
+        return replace(answer, grant=_NO_ROOM) if not answer.grant and lead and lead.is_behind else answer
+
+    def _note_turned_away(self, marks: Iterable[int], ago_s: float) -> None:
+        self._untold.add(dict.fromkeys(marks, ago_s), self._host.now(), self._membership.first_tries.retry_s)
 
     @answered
     async def quote(

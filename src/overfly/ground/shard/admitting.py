@@ -6,7 +6,7 @@ from typing import NamedTuple
 from overfly.dtn.proofs import seal_of
 from overfly.ground.bugs import Bug
 from overfly.ground.estimation.fleet_state import FleetState
-from overfly.ground.network.calls import BUSY
+from overfly.ground.network.calls import BUSY, TOO_SLOW
 from overfly.ground.network.messages import Admit
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.repeats import answer_repeat
@@ -54,13 +54,20 @@ class Admitting:
         job, is_urgent = submission.job, submission.job.priority == "urgent"
         if job.key in self._jobs.controllers and (answer := await self._answer_known(submission)):
             return answer
+        unseen, share = (
+            self._unseen(submission, submission.submitted_s),
+            self._state.fleet.policy.queue.refuse_after_share,
+        )
+        first_s = submission.first_s - max(0.0, unseen.in_all_s - unseen.by_faults_s - job.not_before_s)
+        is_overdue = received_s - first_s > share * job.deadline_s * (2 if is_urgent else 1)
         turn = said.TakeTurn(
             job.key,
             submission.who,
             is_urgent,
-            submission.first_s,
+            first_s,
             submission.wanted_until_s,
             submission.ticket,
+            is_overdue,
         )
         if isinstance(verdict := await self._link.ask(turn), said.Answered):
             return verdict.answer
@@ -72,11 +79,12 @@ class Admitting:
                 raise
             self._link.send(said.EndTurn(job.key))
             return answer
-        asked_s, share = received_s - submission.first_s, self._state.fleet.policy.queue.refuse_after_share
-        if asked_s <= share * job.deadline_s * (2 if is_urgent else 1):
-            return BUSY
-        overloaded = Refusal(Obstacle.OVERLOADED, retry_after_s=asked_s)
-        return await self._answer_known(submission) or await self._refuse(job, overloaded)
+        is_too_slow = self._state.is_too_slow
+        if not is_overdue:
+            return (await self._answer_known(submission) or TOO_SLOW) if is_too_slow else BUSY
+        obstacle = Obstacle.SLOW_HOSTS if is_too_slow else Obstacle.OVERLOADED
+        refusal = Refusal(obstacle, retry_after_s=received_s - first_s)
+        return await self._answer_known(submission) or await self._refuse(job, refusal)
 
     async def _answer_known(self, submission: Submission) -> Answer | None:
         record = (await self._link.ask(said.Find(submission.job.key))).record
@@ -110,7 +118,7 @@ class Admitting:
         job = submission.job
         # What its client has surely waited comes off the wait for the job's start, as far as that lasts.
         came_s -= min(job.not_before_s, submission.surely_waited_s)
-        first_s = min(submission.submitted_s, came_s)
+        first_s = min(submission.came_s, came_s)
         start_after = partial(start_in_turns, job, self._state.fleet.epoch, clock=self._host)
         # Count the wait from this try: the client may have received the first try's refusal and submitted anew.
         start_s, unseen = await start_after(came_s), self._unseen(submission, first_s)
@@ -149,7 +157,7 @@ class Admitting:
             times.due_s,
             plan.delivery_s,
             owner=submission.who.owner,
-            submitted_s=submission.submitted_s,
+            submitted_s=submission.came_s,
             era=plan.era,
             likely_by_s=self._state.slips.likely_by_s(revision, times.start_s),
         )

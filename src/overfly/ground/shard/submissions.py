@@ -66,6 +66,11 @@ class Submission:
     decided: Future[None] = field(default_factory=Future)
 
     @property
+    def came_s(self) -> float:
+        """When it first came to a site, even if that turned it away. Its client knows best, if it says."""
+        return min(self.submitted_s, max(self.first_s - self.crowded_s, self.tried_s or 0))
+
+    @property
     def wanted_until_s(self) -> float:
         return max(one.until_s for one in self.tries)
 

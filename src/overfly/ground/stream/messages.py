@@ -101,6 +101,8 @@ class TakeTurn(Request[Verdict | Answered], frozen=True):
     first_s: float
     wanted_until_s: float
     ticket: Ticket | None
+    is_overdue: bool = False
+    """Whether it has been turned away for so long that it is refused if it gets no turn."""
 
 
 class Wanted(Message, frozen=True):

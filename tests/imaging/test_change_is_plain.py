@@ -1,14 +1,17 @@
 """Wherever a `change` has data it is the plain difference of its two scenes, and elsewhere it says why it has none."""
 
+import io
 import random
 from pathlib import Path
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from PIL import Image
 
 from overfly.imaging.change_bands import Quality
 from overfly.imaging.imager import Imager, check_ops
+from overfly.imaging.quicklook import quicklook
 from overfly.model.errors import InputError
 from overfly.orders.areas import tiles_of
 from overfly.orders.recipes import Terms, job_over
@@ -135,6 +138,15 @@ def test_a_mask_of_cloud_must_be_a_further_band_of_the_scene(tmp_path: Path, ban
     scene = with_mask(all_over(FOREST), np.zeros((SIDE, SIDE)))
     with pytest.raises(InputError, match=rf"(?s)no mask of cloud in band {band}.*\ncloud = "):
         check_ops(fleet_with(tmp_path, "", f"cloud = {{ band = {band} }}", on_2026_06_01=scene))
+
+
+def test_the_quick_look_of_a_change_is_transparent_under_cloud(tmp_path: Path) -> None:
+    fleet = fleet_with(
+        tmp_path, on_2026_05_01=all_over(FOREST), on_2026_06_01=coloured(patches(0, 40, 0.5), CLOUD)
+    )
+    product = product_of(fleet, job_over(AREA, "change", Terms()), NOON_S, random.Random(0))
+    opacity = np.array(Image.open(io.BytesIO(quicklook(product))))[:SIDE, 20:SIDE, 3]
+    assert set(opacity.flat) == {0, 255}
 
 
 def test_the_fifth_band_says_why_a_pixel_has_no_data(tmp_path: Path) -> None:

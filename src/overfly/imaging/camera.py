@@ -15,7 +15,7 @@ TILE_DEG = 0.186
 """A tile's side in degrees of latitude: 20.7 km, so that tiles 20 km apart overlap a little."""
 
 
-class Sky(IntEnum):
+class Cloudiness(IntEnum):
     """What the imagery states of the cloud in a pixel. Where several captures overlap, the greatest holds."""
 
     NO_DATA, CLEAR, UNSTATED, CLOUD = range(4)
@@ -47,7 +47,7 @@ class Earth(Protocol):
         """Return the pixels of which the scene that a capture of that time shows has only a part."""
 
     def sky(self, grid: Grid, time_s: float) -> NDArray[np.uint8]:
-        """Return the `Sky` of each pixel in a capture of that time."""
+        """Return the `Cloudiness` of each pixel in a capture of that time."""
 
     def covers(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
         """Return the pixels for which a capture of that time has data."""

@@ -12,7 +12,7 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
-from overfly.imaging.camera import Earth, Sky
+from overfly.imaging.camera import Cloudiness, Earth
 from overfly.imaging.clipping import ordered_in_capture
 from overfly.imaging.packed import band
 from overfly.imaging.raster import Raster, Words
@@ -45,7 +45,7 @@ def cloud_of(raster: Raster, earth: Earth | None) -> NDArray[np.bool_]:
     for shot in raster.shots:
         for box in covered_by(shot, raster.grid):
             np.maximum(sky[box], earth.sky(part_of(raster.grid, *box), shot.time_s), out=sky[box])
-    return np.asarray((sky == Sky.CLOUD) | ((sky != Sky.CLEAR) & is_cloud(raster)))
+    return np.asarray((sky == Cloudiness.CLOUD) | ((sky != Cloudiness.CLEAR) & is_cloud(raster)))
 
 
 def cloud_percent(raster: Raster, earth: Earth | None = None) -> float:

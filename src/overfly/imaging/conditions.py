@@ -14,7 +14,7 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
-from overfly.imaging.camera import Earth, Sky
+from overfly.imaging.camera import Cloudiness, Earth
 from overfly.imaging.coasts import Axis
 from overfly.imaging.grid import Grid
 from overfly.imaging.noise import BILLOW, levels_of
@@ -81,7 +81,7 @@ class Conditions:
             if (cover := self._cover) is not None:
                 words = np.full(sky.shape, _GREY * 0x01010101, np.uint32)
                 _cloud_over(words, grid, cover, time_s)
-                sky[(sky == Sky.CLEAR) & (as_pixels(words)[..., 2] > _GREY)] = Sky.CLOUD
+                sky[(sky == Cloudiness.CLEAR) & (as_pixels(words)[..., 2] > _GREY)] = Cloudiness.CLOUD
         return sky
 
     def darkness(self, grid: Grid, time_s: float) -> int:

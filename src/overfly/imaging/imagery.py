@@ -23,7 +23,7 @@ import rasterio
 from numpy.typing import NDArray
 from rasterio.errors import NotGeoreferencedWarning, RasterioError
 
-from overfly.imaging.camera import Sky
+from overfly.imaging.camera import Cloudiness
 from overfly.imaging.clouds import without
 from overfly.imaging.grid import Grid
 from overfly.imaging.raster import Raster, Words, blank
@@ -118,7 +118,9 @@ class Imagery:
         for scene, _, is_on_top in self._on_top(grid, time_s):
             cloud = scene.stated_cloud(grid)
             sky[is_on_top] = (
-                Sky.UNSTATED if cloud is None else np.where(cloud, Sky.CLOUD, Sky.CLEAR)[is_on_top]
+                Cloudiness.UNSTATED
+                if cloud is None
+                else np.where(cloud, Cloudiness.CLOUD, Cloudiness.CLEAR)[is_on_top]
             )
         return sky
 

@@ -15,7 +15,7 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
-from overfly.imaging.camera import Sky
+from overfly.imaging.camera import Cloudiness
 from overfly.imaging.coasts import Axis, draw_land
 from overfly.imaging.grid import Grid
 from overfly.imaging.noise import BILLOW, HEIGHT, MOISTURE, SLOPE, level, sample, scramble, texel
@@ -89,7 +89,7 @@ class Terrain:
         return np.zeros((grid.height, grid.width), np.bool_)
 
     def sky(self, grid: Grid, time_s: float) -> NDArray[np.uint8]:
-        return np.full((grid.height, grid.width), Sky.UNSTATED, np.uint8)
+        return np.full((grid.height, grid.width), Cloudiness.UNSTATED, np.uint8)
 
     def covers(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
         return np.ones((grid.height, grid.width), np.bool_)

@@ -19,6 +19,7 @@ nav:
       - docs/concepts.md
       - docs/promises.md
       - docs/limits.md
+      - docs/known-issues.md
   - Analysts:
       - docs/analysts.md
       - docs/api.md

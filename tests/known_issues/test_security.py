@@ -1,4 +1,4 @@
-"""What clocks that are ahead, a replaced token and a flood still cost."""
+"""What clocks that are ahead and a replaced token still cost."""
 
 from pathlib import Path
 
@@ -7,7 +7,6 @@ import pytest
 from overfly.dtn.signatures import Signer
 from tests.known_issues.marks import known_issue, promised
 from tests.runtime.etcd.test_witnesses import site_that_has_heard_old_marks
-from tests.security.test_connections import MEMBER, served_amid_strangers
 from tests.simulation.test_signatures import control_bundles, is_taken_by_two_leaders, satellite_host, sent_at
 
 __all__ = ["control_bundles"]
@@ -36,10 +35,3 @@ def test_a_station_with_a_replaced_first_token_keeps_no_site_waiting(tmp_path: P
     site = site_that_has_heard_old_marks(tmp_path, (60, 60, 2**60))
     with promised():
         assert site.have_vouched
-
-
-@known_issue("before its first handshake, nothing tells an honest address from those of a flood")
-def test_a_flood_from_many_addresses_keeps_no_newcomer_out(monkeypatch: pytest.MonkeyPatch) -> None:
-    served = served_amid_strangers(monkeypatch, has_called_before=False)
-    with promised():
-        assert MEMBER in served

@@ -1,6 +1,7 @@
 """What can be said of the manual without starting a fleet. `tests/cluster/test_manual.py` runs its commands."""
 
 import json
+import re
 import shlex
 import subprocess
 import tomllib
@@ -13,7 +14,7 @@ from overfly.cli.app import app
 from overfly.model.fields import convert
 from overfly.model.fleet_file import _FleetFile
 from tests.fleets import SMALL
-from tests.manual.pages import ONLY_PARSED, RUN, WALKS, Block, blocks, walk
+from tests.manual.pages import DOCS, ONLY_PARSED, RUN, WALKS, Block, blocks, walk
 
 
 def command_in(words: str) -> str:
@@ -55,3 +56,8 @@ def test_each_command_that_the_manual_names_has_those_options_and_is_run_somewhe
     run = {command_in(words) for block in blocks() if block.language in RUN for words in block.commands}
     groups = {name.split()[0] for name in run if name}
     assert {command_in(words) for block in blocks() for words in block.commands} - run - groups == set()
+
+
+def test_the_known_issues_name_just_the_files_that_have_expected_failures() -> None:
+    named = set(re.findall(r"`(test_\w+\.py)`", (DOCS / "known-issues.md").read_text()))
+    assert named == {path.name for path in (DOCS.parent / "tests/known_issues").glob("test_*.py")}

@@ -132,6 +132,11 @@ def served_amid_strangers(monkeypatch: pytest.MonkeyPatch, *, has_called_before:
     return served
 
 
+def test_a_flood_from_many_addresses_can_keep_a_newcomer_out(monkeypatch: pytest.MonkeyPatch) -> None:
+    """This is a stated limit. Before its first handshake, nothing tells an honest address from those of a flood."""
+    assert MEMBER not in served_amid_strangers(monkeypatch, has_called_before=False)
+
+
 def test_many_addresses_share_few_handshakes_and_keep_no_member_out(monkeypatch: pytest.MonkeyPatch) -> None:
     served = served_amid_strangers(monkeypatch, has_called_before=True)
     assert served.count(MEMBER) == 3 and len(served) <= 3 + 5

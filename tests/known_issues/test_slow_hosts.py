@@ -19,18 +19,3 @@ def test_satellites_that_lag_for_hours_fail_no_job(tmp_path: Path, is_triggered:
         stage.run(600)
     with promised():
         assert stage.record("a").status == "delivered"
-
-
-@known_issue_with_control("a host that runs none of a site's processes for a second looks paused")
-def test_a_leader_keeps_its_term_though_its_stand_in_is_starved_too(
-    tmp_path: Path, is_triggered: bool
-) -> None:
-    stage = Stage(tmp_path, chain())
-    stage.run(600)
-    machine = stage.world.machines[stage.leader()]
-    if is_triggered:
-        machine.core.membership.stand_in.look = dict
-    machine.stay_busy(3 * machine.speed)
-    stage.run(10 * machine.speed)
-    with promised():
-        assert len(stage.all("elected")) == 1

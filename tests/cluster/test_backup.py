@@ -138,7 +138,7 @@ def loss(tmp_path_factory: pytest.TempPathFactory) -> Loss:
     loss, data = Loss(folder, three_site_fleet(folder, "archive_after_h = 0.1")), folder / "lost"
     with up(loss.fleet, data) as client, ThreadPoolExecutor() as pool:
         loss.tokens = {name: client.add_token(Principal(name, "analyst")) for name in ("ada", "eve")}
-        loss.tokens["founder"] = json.loads((data / "endpoints.json").read_text())["token"]
+        loss.tokens["founder"] = json.loads((data / "state.json").read_text())["token"]
         client.add_outage(OUTAGE)
         stop = Event()
         load = pool.submit(keep_busy, data, stop)

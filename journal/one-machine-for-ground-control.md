@@ -1,0 +1,60 @@
+# Ground control's three failures, on one machine
+
+Ground control falls behind in three ways: at ten times Kestrel, under a crowd, and at its sites' real distances. The first had been seen only on 20 machines.
+Each now has a benchmark that runs on one machine in minutes, so that the redesign can be measured step by step. [The results](results.md) have the figures of today.
+
+## The stage
+
+`python -m benchmarks stage` runs five real control sites. The satellites and plain stations are the simulator's cores in a few processes, which keep to the real clock and speak to the sites over the real network.
+The product needs one argument for that, the module of its fork server. The rough version had a hook in the fork server itself, and is commit `dd6e2078`.
+
+| option | result |
+|---|---|
+| 20 machines with 4,800 satellite processes | It shows the collapse, in hours of set-up and hundreds of core-hours. |
+| The simulator | Ground control's own work takes no time there, so it cannot fall behind. |
+| The stage, with the true fleet | 28 to 35 ms of the sequencer for each job, as on 20 machines. A mass failure needs about 50 cores (estimated). |
+| The stage, with three times Kestrel and a leader that sleeps 2.33 s for each second of work | The same cost and the same collapse, on a third of the cores. |
+
+Three things each spoiled a run. One host borrows no planners, so each site needs enough of its own. The leader needs a core to itself, since beside 15 planners it waited for one as long as it ran.
+And the clock stands while the sky is behind, which rests the leader. The benchmark now sets the core aside by itself, and does not count a run whose clock stood for a tenth of the time.
+
+An outside profiler gave a quarter of the sequencer to socket writes. It was counting waits for a core, so the stage samples stacks by processor time.
+
+### What the rough version found, at `a3a915ed`
+
+These are single runs on seven cores that other work shared. Commit `dd6e2078` has the prototypes.
+
+| the sequencer's duty | share when calm | share when collapsed |
+|---|--:|--:|
+| heartbeats and membership | 14% | 9% |
+| reading stations' messages | 12% | 11% |
+| telemetry and the failure detector | 12% | 13% |
+| the shards' streams | 13% | 7% |
+| commands | 5% | 10% |
+| reviews of stores | 4% | 10% |
+| station and depot | 1% | 18% |
+| the ledger and the planners' queue | 13% | 7% |
+
+- Housekeeping keeps the collapse going, and repairs do not. Forty minutes after a mass failure a job brings four to five times the commands.
+- A lean sequencer that only checks, enters and writes plans took 5.6 ms a job at 43 jobs a second, and 3.2 at 205. The ledger's own floor is about 0.1 ms, and today's needs 2, so the ledger needs no rewriting.
+- With the duties that are to leave spared the handicap, 1,082 jobs were answered after the failure, against 547 of 1,059.
+- A governor for the clock lost. It did nothing for 13 minutes, cleared the backlog at speed 2.9, and admission fell to a sixth again as soon as it sped up. A real fleet cannot be slowed at all.
+- Regions lost. Only 1.6% of plans stay within one shell, and 3.5% within one half of the satellites.
+
+## A slow machine
+
+`python -m benchmarks slow_machine` stalls a tenth of Kestrel for up to 40 s in each minute. At `a3a915ed` that made 707 new plans against 197, and 24 false verdicts.
+We had blamed the false verdicts. A witness that waits 45 s removed them all and left 623 plans, while it made true verdicts 16 to 27 s later, so it was not built. Keeping plans off satellites that say they lag did more: see [credits](credits.md).
+
+## Distance
+
+`python -m benchmarks distance` gives each host a network namespace, and carries packets between their tuns late. The rough version did that in C. A loop in Python needs no compiler, and gave the same figures:
+an admission took 2.6 to 3.5 s at the median, by site, against 2.8 to 3.2. It replaces `change_of_leader`, since `--ms 0` measures the same.
+
+An admission is 18 round trips in a row: six for tokens, five between the sequencer and the shard, two each for the look-up, the commit and the witness, and one to the leader. Planning is 11 ms of it.
+In a sketch, moving etcd's leader to Overfly's gave 1.73 s, a shard beside the sequencer 1.12, and no wait for tokens or the look-up 0.60.
+
+## A crowd
+
+`python -m benchmarks crowd` sends a multiple of the rate that the small fleet bears. With seven cores its clients have one, and once tries time out their handshakes starve them: their timers were 2.8 s late at p99, and the run did not count.
+Give it fourteen cores or more.

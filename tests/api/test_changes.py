@@ -72,6 +72,18 @@ def test_watchers_share_reads_see_only_their_own_and_miss_nothing(monkeypatch: p
     asyncio.run(scenario())
 
 
+def test_a_watcher_that_does_not_follow_catches_up_and_ends_with_the_latest_cursor() -> None:
+    async def text() -> bytes:
+        feed, start = _Feed(service, Cursors(bytes(32))), _Batch(0, 0, True, [])
+        return b"".join([frame async for frame in feed.watch(start, FIRST_OPERATOR, "j2", follows=False)])
+
+    service = Service()
+    for owner in "abc":
+        service.write(owner)
+    said = asyncio.run(text())
+    assert said.count(b"data:") == service.reads == 1 and said.endswith(b"id: 3\n\n")
+
+
 def test_a_watcher_that_is_cut_off_among_the_changes_of_one_commit_misses_none() -> None:
     async def events_after(cursor: int) -> list[tuple[int, str]]:
         first = _Batch.of(cursor, Changes(tuple(log), log[-1].cursor, more=False))

@@ -49,3 +49,8 @@ def test_it_finds_what_was_booked(now_s: int) -> None:
         assert [link.share for link in found] == sorted(expected, reverse=True)[:6]
         assert all(shares[link.sender, link.receiver, link.start_s] == link.share for link in found)
     assert len(load.links) == 6
+
+    down = {fleet.names[7], load.links[0].sender, load.links[1].receiver, load.passes[0].receiver}
+    rest = load_of(fleet, contacts, ledger, now_s, down)
+    assert rest.links and not rest.stores
+    assert not any({link.sender, link.receiver} & down for link in (*rest.links, *rest.passes))

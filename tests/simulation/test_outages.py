@@ -118,6 +118,15 @@ def test_an_announcement_alone_makes_no_job_late(tmp_path: Path) -> None:
     assert stage.record("a").ended_s <= stage.record("a").due_s
 
 
+def test_the_overview_calls_no_station_down_that_only_has_no_satellite_to_talk_to(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until("booked")
+    stage.strike("reboot", *(satellite.name for satellite in stage.world.fleet.satellites), for_s=20_000)
+    stage.run(6000)
+    overview = msgspec.json.decode(answer(stage, service(stage).overview()).body, type=Overview)
+    assert overview.without_contacts and not any(map(stage.world.fleet.is_station, overview.down))
+
+
 def test_the_overview_and_the_incidents_have_what_satellites_reported(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain(not_before_s=2400, deadline_s=20000))
     stage.until("booked")

@@ -77,7 +77,9 @@ class _Feed:
         """By the owners whose jobs they may see, or None for those who see all."""
         self._polling: asyncio.Task[None] | None = None
 
-    async def watch(self, first: _Batch, who: Principal, key: str | None) -> AsyncIterator[bytes]:
+    async def watch(
+        self, first: _Batch, who: Principal, key: str | None, *, follows: bool = True
+    ) -> AsyncIterator[bytes]:
         def id_of(revision: int) -> bytes:
             return f"id: {self._cursors.write(revision, who)}\n".encode()
 
@@ -97,6 +99,9 @@ class _Feed:
             if events or now_s > said_s + KEEP_ALIVE_WALL_S:
                 said_s = now_s
                 yield events or id_of(cursor) + b"\n"
+            if not (follows or batch.more):
+                yield id_of(cursor) + b"\n"
+                return
             batch = None if batch.more else await self._news_for(who)
             if batch is None or batch.after > cursor:
                 async with self._catching_up:
@@ -146,18 +151,20 @@ def change_routes(service: JobService, cursors: Cursors) -> APIRouter:
     @routes.get("/v1/changes", response_class=StreamingResponse)
     async def changes(
         request: Request,
+        *,
         after: Annotated[str | None, Query(description="A cursor; 0 for every job. Default: now.")] = None,
         key: Annotated[str | None, Query(description="Only this job.")] = None,
+        follow: Annotated[bool, Query(description="False ends the stream once it has caught up.")] = True,
         last_event_id: Annotated[str | None, Header()] = None,
     ) -> Response:
         """Stream each job's record whenever it changes, as server-sent events. An analyst gets only their own jobs."""
-        refuse_other_parameters(request, ("after", "key"))
+        refuse_other_parameters(request, ("after", "key", "follow"))
         cursor, who = after if last_event_id is None else last_event_id, holder_of(request)
         revision = None if cursor is None else cursors.read(cursor, who)
         first = await awaited(service.changes(revision, who))
         if isinstance(first, Answer):
             return respond(first)
-        events = feed.watch(_Batch.of(revision, first), who, key)
+        events = feed.watch(_Batch.of(revision, first), who, key, follows=follow)
         return StreamingResponse(events, headers=STREAM_HEADERS, media_type="text/event-stream")
 
     @routes.get("/v1/changes/batch", dependencies=[OBSERVERS_TOO])

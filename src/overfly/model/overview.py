@@ -23,7 +23,10 @@ class StoreLoad(Struct, frozen=True):
     satellite: str
     at_s: float
     share: float
-    """The peak of the satellite's reserved storage, as a share of the storage that plans may reserve."""
+    """The peak of the satellite's reserved storage, as a share of the storage that plans may reserve.
+
+    It is over 1 while a fault keeps data there for longer than was planned.
+    """
 
 
 class BatteryLevel(Struct, frozen=True):
@@ -35,7 +38,7 @@ class BatteryLevel(Struct, frozen=True):
 
 
 class Load(Struct, frozen=True):
-    """The most heavily reserved resources of each kind, from now until `until_s`."""
+    """The most heavily reserved resources of each kind, from now until `until_s`, at nodes that are up."""
 
     until_s: float
     links: tuple[LinkLoad, ...]
@@ -66,3 +69,5 @@ class Overview(Struct, frozen=True):
     """The declared and the observed figures of each op and each kind of link."""
     batteries: tuple[BatteryLevel, ...] = ()
     """Every satellite's battery, the lowest first, if the fleet has them."""
+    without_contacts: tuple[str, ...] = ()
+    """The stations that are heard on the ground, and so are up, though their contacts with satellites fail."""

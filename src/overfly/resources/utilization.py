@@ -1,5 +1,7 @@
 """Finds the links and stores that are most heavily reserved, for the operator's overview."""
 
+from collections.abc import Collection
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -15,9 +17,15 @@ CARRYING_AHEAD_S = 300
 FULLEST = 6
 
 
-def load_of(fleet: Fleet, contacts: ContactPlan, ledger: Ledger, now_s: float) -> Load:
-    """Return the crosslinks, passes and satellite stores that are most heavily reserved in the next half hour."""
+def load_of(
+    fleet: Fleet, contacts: ContactPlan, ledger: Ledger, now_s: float, down: Collection[str] = ()
+) -> Load:
+    """Return the crosslinks, passes and satellite stores that are most heavily reserved in the next half hour.
+
+    What is still reserved at nodes that are `down` is left out, since it will not be used.
+    """
     satellites, names, until_s = len(fleet.satellites), fleet.names, now_s + AHEAD_S
+    is_up = np.array([name not in down for name in names])
     table = contacts.near(now_s).contacts
     upward = table.first[satellites]
     rows = np.flatnonzero((table.end_s[:upward] > now_s) & (table.start_s[:upward] < until_s))
@@ -35,7 +43,7 @@ def load_of(fleet: Fleet, contacts: ContactPlan, ledger: Ledger, now_s: float) -
                 names[peer[i]],
                 *map(float, (start_s[i], end_s[i], mbps[i], share[i].round(3))),
             )
-            for i in _greatest(share * among)
+            for i in _greatest(share * (among & is_up[sender] & is_up[table.peer[rows]]))
         )
 
     bins = np.arange(int(now_s) // BIN_S, int(until_s) // BIN_S + 1)
@@ -44,7 +52,7 @@ def load_of(fleet: Fleet, contacts: ContactPlan, ledger: Ledger, now_s: float) -
         levels = ledger.timelines.level[np.ix_(ledger.resources.first[STORE, :satellites], cells)] / FULL
     stores = tuple(
         StoreLoad(names[i], max(now_s, float(bins[levels[i].argmax()] * BIN_S)), float(levels[i].max()))
-        for i in _greatest(levels.max(axis=1))
+        for i in _greatest(levels.max(axis=1) * is_up[:satellites])
     )
     soon = (reserved_s > 0) & (start_s < now_s + CARRYING_AHEAD_S)
     carrying = tuple(zip(*(c[soon].tolist() for c in (sender, peer, start_s, end_s)), strict=True))

@@ -172,7 +172,9 @@ class Admin:
 
     def _make_overview(self) -> Overview:
         state, now_s, fleet = self._state, self._host.now(), self._state.fleet
-        down = state.down()
+        unusable = state.down()
+        heard = tuple(node for node in unusable if fleet.is_station(node) and state.membership.hears(node))
+        down = {node: since_s for node, since_s in unusable.items() if node not in heard}
         heard_s = [state.detector.heard_s(satellite.name) for satellite in fleet.satellites]
         heard_s += [state.membership.heard_s(station.name) for station in fleet.stations]
         return Overview(
@@ -183,10 +185,11 @@ class Admin:
             tuple(node for node in state.detector.suspected if node not in down),
             tuple(int(time_s) if time_s >= 0 else None for time_s in heard_s),
             tuple(outage for outage in state.outages if outage.until_s > now_s),
-            load_of(fleet, state.contacts, self._committer.ledger, now_s),
+            load_of(fleet, state.contacts, self._committer.ledger, now_s, unusable),
             self._passes.between(now_s, now_s + CARRYING_AHEAD_S),
             performance=self._learning.comparisons(),
             batteries=self._committer.flight.levels(),
+            without_contacts=heard,
         )
 
     async def _set_pause(self, reason: str | None, by: str, version: dict[str, bytes]) -> Pause | None:

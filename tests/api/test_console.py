@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from playwright.sync_api import Page, Route, expect
 
 from overfly.model.history import JobHistory
+from overfly.model.incident import Incident, Incidents
 from overfly.model.job import JobRecord
 from tests.cluster.browser import page_at, sign_in
 from tests.simulation.stage import Stage, chain
@@ -47,7 +48,8 @@ class Site:
             "jobs": {"jobs": [], "cursor": 0, "next": None},
             "changes": b"id: 0\n\n",
         }
-        page.route("**/v1/**", self._answer)
+        for paths in ("**/v1/**", "**/stac/**"):
+            page.route(paths, self._answer)
 
     def open(self, fragment: str = "jobs") -> None:
         self.page.goto(f"{self.page.url}console/#{fragment}")
@@ -232,3 +234,148 @@ def test_the_list_shows_a_long_key_s_tags_and_a_deletion_and_a_filter_keeps_the_
     (failed := site.page.get_by_role("button", name="Failed")).press("Enter")
     expect(site.page.locator("#list")).to_have_text("No job matches.")
     expect(failed).to_be_focused()
+
+
+def test_a_download_that_fails_says_so_while_the_job_cannot_be_read(site: Site, tmp_path: Path) -> None:
+    open_a_delivered_job(site, tmp_path)
+    held: list[Route] = []
+    site.page.route("**/product", lambda route: held.append(route))
+    site.await_calls("jobs/a", 2)
+    with site.page.expect_request("**/product"):
+        site.page.get_by_role("button", name="Download").click()
+    expect(site.page.locator("#job")).to_contain_text("Fetching the product")
+    held[0].fulfill(status=503, json={"reason": "no holder answers"})
+    expect(alert := site.page.locator("#job").get_by_role("alert")).to_contain_text("no holder answers")
+    expect(alert).to_be_in_viewport(ratio=1)
+
+
+def test_a_site_that_refuses_is_not_called_silent_and_names_no_leader(site: Site, tmp_path: Path) -> None:
+    as_an_operator(site, tmp_path)
+    expect(site.page.locator("#sites")).to_contain_text("led by")
+    site.answers = {"fleet": site.answers["fleet"] | {"is_led": False, "unheard_sites": ["oregon"]}}
+    expect(site.page.locator("#incidents")).to_have_attribute("data-state", "old")
+    expect(site.page.locator("#age")).to_have_text("alpha hears no leader")
+    expect(site.page.locator("#sites")).to_have_text("served by alpha · leader unknown")
+    expect(site.page.locator("#clock")).to_have_text("time unknown")
+    expect(site.page.locator("#warnings")).to_have_text("alpha does not hear these control sites: oregon")
+    site.page.route("**/v1/**", lambda route: route.abort())
+    expect(site.page.locator("#age")).to_contain_text("no answer from alpha")
+    expect(site.page.locator("#warnings")).to_be_empty()
+
+
+def test_the_plot_does_not_say_that_jobs_which_cannot_be_read_have_not_started(site: Site) -> None:
+    jobs = site.answers.pop("jobs")
+    site.page.add_init_script("CanvasRenderingContext2D.prototype.fillText = (text) => (window.drawn = text)")
+    site.open()
+    site.await_calls("jobs", 2)
+    assert site.page.evaluate("drawn") == "The latencies are not known."
+    site.answers["jobs"] = jobs
+    site.page.wait_for_function("() => drawn === 'No job has started yet.'")
+
+
+def list_jobs(site: Site, count: int, start_s: float = 0) -> None:
+    jobs = [JobRecord(f"job-{i}", "accepted", "", "routine", start_s, 9, 5) for i in range(count)]
+    site.answers["jobs"] = {"jobs": jobs, "cursor": 0, "next": None}
+
+
+def list_an_outage(site: Site, node: str, since_s: float, *jobs: str) -> None:
+    outage = Incident("id", "outage", (node,), "open", since_s, None, {}, (), len(jobs), jobs)
+    site.answers["incidents"] = Incidents(3600, 0, (outage,))
+
+
+def test_the_jobs_that_incidents_name_count_as_set_back(site: Site, tmp_path: Path) -> None:
+    list_jobs(site, 4)
+    as_an_operator(site, tmp_path)
+    list_an_outage(site, "a-000", 0, "job-1", "job-3")
+    site.page.get_by_role("button", name="Set back 2").click()
+    expect(site.page.locator("a.job .key")).to_have_text(["job-1set back", "job-3set back"])
+    expect(site.page.locator("[data-figure='Under way']")).to_contain_text("2 set back")
+
+
+def test_a_station_without_contacts_is_not_called_down(site: Site, tmp_path: Path) -> None:
+    overview = as_an_operator(site, tmp_path)
+    overview["without_contacts"] = ["oregon"]
+    list_an_outage(site, "oregon", 0)
+    expect(site.page.locator("#warnings")).to_contain_text("their contacts with satellites fail: oregon")
+    expect(site.page.locator("#incidents summary")).to_contain_text("No contacts for")
+    expect(site.page.locator("#age")).to_have_text("stations without contacts: 1")
+    overview["without_contacts"] = [station.name for station in site.answers["fleet"]["stations"]]
+    expect(site.page.locator("[data-figure='Nodes down'] b")).to_have_text("?")
+
+
+def test_a_store_is_never_more_than_full(site: Site, tmp_path: Path) -> None:
+    as_an_operator(site, tmp_path)["load"]["stores"] = [{"satellite": "a-000", "at_s": 0, "share": 1.15}]
+    expect(site.page.locator("#stores")).to_have_text("a-00000:00overbooked")
+
+
+def test_a_date_in_another_year_is_not_cut_off(site: Site, tmp_path: Path) -> None:
+    last_year_s = -7 * 86_400
+    list_jobs(site, 1, last_year_s)
+    as_an_operator(site, tmp_path)
+    list_an_outage(site, "a-000", last_year_s)
+    expect(dates := site.page.get_by_text("Dec 28, 2026 00:00")).to_have_count(2)
+    assert dates.evaluate_all("(all) => all.map((it) => it.scrollWidth - it.clientWidth)") == [0, 0]
+
+
+def test_a_search_ignores_the_spaces_around_it(site: Site) -> None:
+    list_jobs(site, 3)
+    site.open()
+    site.page.get_by_label("Find a job").fill(" job-1 ")
+    expect(site.page.locator("a.job .key")).to_have_text(["job-1"])
+
+
+def test_tab_leads_through_the_whole_list_and_back(site: Site) -> None:
+    list_jobs(site, count := 50)
+    site.open()
+    site.page.locator("a.job").first.focus()
+    for key, places in (("Tab", range(1, count)), ("Shift+Tab", reversed(range(count - 1)))):
+        for place in places:
+            site.page.keyboard.press(key)
+            assert site.page.evaluate("document.activeElement.hash") == f"#job=job-{place}"
+
+
+def open_the_map(site: Site, panel: str) -> None:
+    site.answers |= {
+        "fleet": FLEET | {"resolution_m": {"mosaic": 30}},
+        "orders": {"orders": [], "next": None},
+        "standing-orders": [],
+        "/stac/search": {"features": [], "links": []},
+    }
+    site.open(panel)
+
+
+@pytest.mark.parametrize(
+    ("name", "panel", "path"), [("map", "#orders", "orders"), ("pictures", "#pictures", "/stac/search")]
+)
+def test_the_map_s_panels_say_when_they_are_old_or_unknown(
+    site: Site, name: str, panel: str, path: str
+) -> None:
+    def expect_state(state: str) -> None:
+        for part in (panel, "#stage"):
+            expect(site.page.locator(part)).to_have_attribute("data-state", state)
+
+    open_the_map(site, name)
+    expect_state("current")
+    answer = site.answers.pop(path)
+    expect_state("old")
+    expect(site.page.locator("#age.warn")).to_be_visible()
+    site.answers[path] = answer
+    expect_state("current")
+    site.page.evaluate("location.hash = 'order=unread'")
+    expect(site.page.locator("#orders")).to_have_attribute("data-note", "this order cannot be read")
+
+
+@pytest.mark.parametrize("file", ["map/chart.js", "map/map.css"])
+def test_a_map_that_cannot_be_loaded_does_not_blame_webgl(site: Site, file: str) -> None:
+    site.page.route(f"**/{file}", lambda route: route.abort())
+    open_the_map(site, "map")
+    expect(site.page.locator("#map")).to_contain_text("The map could not start. Reload the page")
+
+
+def test_a_map_without_webgl_says_so(site: Site) -> None:
+    site.page.add_init_script(
+        "const { prototype } = HTMLCanvasElement, { getContext } = prototype;"
+        "prototype.getContext = function (kind) { return kind === '2d' ? getContext.call(this, kind) : null }"
+    )
+    open_the_map(site, "map")
+    expect(site.page.locator("#map")).to_contain_text("It needs WebGL")

@@ -108,7 +108,7 @@ export class Globe {
       .filter((pass) => pass.start_s <= nowS && nowS < pass.end_s)
       .map((pass) => [this.numbers.get(pass.satellite), this.numbers.get(pass.station)]);
     const carrying = new Set([...reserved, ...booked].map(([a, b]) => pair(a, b)));
-    const isUp = ({ name }) => overview?.down[name] === undefined && !this.retired.has(name);
+    const isUp = ({ name }) => overview?.down[name] === undefined && !overview?.without_contacts.includes(name) && !this.retired.has(name);
     const live = [...contacts, ...booked].filter(([a, b]) => [nodes[a], nodes[b]].every((node) => node && isUp(node)));
     const passes = live.filter(([, b]) => nodes[b].isStation).length;
     $("#contacts").textContent = `${live.length - passes} crosslinks open\n${passes} passes open`;

@@ -8,8 +8,9 @@ const unfolded = new Set();
 
 const inWords = (kind) => kind[0].toUpperCase() + kind.slice(1).replaceAll("_", " ");
 
-function outcome({ kind, state, since_s, until_s }, nowS) {
+function outcome({ kind, about, state, since_s, until_s }, nowS, withoutContacts) {
   if (kind !== "outage") return [inWords(kind), TONES[kind] ?? "bad"];
+  if (state === "open" && withoutContacts.includes(about[0])) return [`No contacts for ${span(nowS - since_s)}`, "warn"];
   if (state === "open") return [`Down for ${span(nowS - since_s)}`, "bad"];
   return [`${state === "restarted" ? "Restarted" : "Back"} after ${span(until_s - since_s)}`, "busy"];
 }
@@ -18,9 +19,9 @@ const evidenceLine = ({ kind, about, witness, noticed_s, heard_s }) =>
   html("li", { title: about.map(inFull).join(", ") }, `${moment(noticed_s, timeOfDay)} · ${inWords(kind)} · noticed by ${called(witness)}`,
     heard_s - noticed_s >= 1 && `, heard ${span(heard_s - noticed_s)} later`);
 
-function row(incident, nowS) {
+function row(incident, nowS, withoutContacts) {
   const { id, about, since_s, failures, evidence, jobs, job_count } = incident;
-  const [words, tone] = outcome(incident, nowS);
+  const [words, tone] = outcome(incident, nowS, withoutContacts);
   const total = Object.values(failures).reduce((sum, each) => sum + each, 0);
   const ontoggle = ({ target }) => unfolded[target.open ? "add" : "delete"](id);
   return html("li", {},
@@ -37,8 +38,9 @@ function row(incident, nowS) {
         total > evidence.length && html("li", {}, `and ${count(total - evidence.length)} more like these`))));
 }
 
-export function drawIncidents({ incidents, now_s, since_s }) {
+/** The stations `withoutContacts` are up, so their outages are only of their passes. */
+export function drawIncidents({ incidents, now_s, since_s }, withoutContacts) {
   $("#incidents-span").textContent = `the latest of this leader's term, since ${moment(since_s)}`;
-  const rows = incidents.map((incident) => row(incident, now_s));
+  const rows = incidents.map((incident) => row(incident, now_s, withoutContacts));
   show($("#incidents > ol"), rows.length ? rows : [html("li", { class: "empty" }, "Nothing has gone wrong.")]);
 }

@@ -10,31 +10,32 @@ const FILTERS = {
   "All": () => true,
   "Under way": (job) => !hasEnded(job),
   "Over target": (job, targetS) => job.status !== "cancelled" && latencyOf(job, 0) > targetS,
-  "Set back": (job) => job.setback,
+  "Set back": (job, _, jobs) => jobs.setbackOf(job),
   "Failed": (job) => job.status === "failed",
 };
 
 export class JobList {
-  #jobs = [];
+  #jobs;
   #shown = [];
   #targetS = 0;
   #filter = "All";
 
-  constructor(source) {
-    this.source = source;
+  constructor(jobs) {
+    this.#jobs = jobs;
     $("#filters").append(...Object.keys(FILTERS).map((name) => html("button", { onclick: () => this.#choose(name) })));
     $("#list").onscroll = () => this.#drawRows();
+    $("#list").onkeydown = ({ key }) => key === "Tab" && this.#drawRows();
     $("#search").oninput = () => this.#choose(this.#filter);
   }
 
-  draw(jobs, targetS) {
-    [this.#jobs, this.#targetS] = [jobs, targetS];
-    const sought = $("#search").value.toLowerCase();
-    const found = sought ? jobs.filter((job) => job.key.toLowerCase().includes(sought)) : jobs;
+  draw(targetS) {
+    this.#targetS = targetS;
+    const [{ all, source }, sought] = [this.#jobs, $("#search").value.trim().toLowerCase()];
+    const found = sought ? all.filter((job) => job.key.toLowerCase().includes(sought)) : all;
     Object.entries(FILTERS).forEach(([name, admits], i) => {
-      const [admitted, button] = [found.filter((job) => admits(job, targetS)), $("#filters").children[i]];
+      const [admitted, button] = [found.filter((job) => admits(job, targetS, this.#jobs)), $("#filters").children[i]];
       if (name === this.#filter) this.#shown = admitted;
-      const words = this.source.state === "unknown" ? name : `${name} ${count(admitted.length)}`;
+      const words = source.state === "unknown" ? name : `${name} ${count(admitted.length)}`;
       if (button.textContent !== words) button.textContent = words;
       button.setAttribute("aria-pressed", name === this.#filter);
     });
@@ -44,31 +45,37 @@ export class JobList {
   #choose(filter) {
     this.#filter = filter;
     $("#list").scrollTop = 0;
-    this.draw(this.#jobs, this.#targetS);
+    this.draw(this.#targetS);
   }
 
+  /** The row that has the focus exists wherever it is, and so do its neighbours, to which Tab leads. */
   #drawRows() {
     const { scrollTop, clientHeight, firstElementChild: sheet } = $("#list");
     const first = Math.floor(scrollTop / ROW_PX);
-    const inView = this.#shown.slice(first, first + Math.ceil(clientHeight / ROW_PX) + 1);
+    const inView = Array.from({ length: Math.ceil(clientHeight / ROW_PX) + 1 }, (_, i) => first + i);
+    const focusedKey = sheet.contains(document.activeElement) ? document.activeElement.dataset.key : null;
+    const focused = focusedKey === null ? -1 : this.#shown.findIndex(({ key }) => key === focusedKey);
+    const wanted = new Set([...inView, ...(focused < 0 ? [] : [focused - 1, focused, focused + 1])]);
+    const places = [...wanted].filter((place) => this.#shown[place]).sort((a, b) => a - b);
     sheet.style.height = `${this.#shown.length * ROW_PX}px`;
-    const rows = inView.map((job, i) => this.#row(job, first + i));
+    const rows = places.map((place) => this.#row(this.#shown[place], place));
     show(sheet, rows.length ? rows : [html("div", { class: "empty" }, this.#whyEmpty())]);
+    sheet.children[places.indexOf(focused)]?.focus({ preventScroll: true });
   }
 
   #whyEmpty() {
-    const { state, trouble } = this.source;
+    const { state, trouble } = this.#jobs.source;
     if (state !== "current") return trouble ? `The jobs cannot be read: ${trouble}` : "Reading the jobs…";
-    return this.#jobs.length ? "No job matches." : "No jobs yet: place one with overfly order.";
+    return this.#jobs.all.length ? "No job matches." : "No jobs yet: place one with overfly order.";
   }
 
   #row(job, place) {
-    const latencyS = latencyOf(job, clock.now());
+    const [latencyS, setback] = [latencyOf(job, clock.now()), this.#jobs.setbackOf(job)];
     const tone = isLate(job) ? "bad" : latencyS > this.#targetS ? "warn" : hasEnded(job) ? "good" : "busy";
-    return html("a", { class: "job", href: jobHref(job.key), style: { top: `${place * ROW_PX}px` } },
+    return html("a", { class: "job", href: jobHref(job.key), "data-key": job.key, style: { top: `${place * ROW_PX}px` } },
       html("span", { class: "key" }, html("span", { title: job.key }, job.key),
         job.priority === "urgent" && html("em", { class: "busy" }, "urgent"),
-        job.setback && html("em", { class: "warn", title: job.setback }, "set back")),
+        setback && html("em", { class: "warn", title: setback }, "set back")),
       html("span", { class: STATUS_TONE[job.status] ?? "busy" }, job.removed ?? [job.status, isLate(job) && " late"]),
       html("span", { class: "dim" }, moment(job.start_s, timeOfDay)),
       latencyS === Infinity

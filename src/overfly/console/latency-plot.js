@@ -16,7 +16,7 @@ export function drawLatencies(canvas, jobs, targetS) {
   context.fillStyle = colour("dim");
   if (!shown.length) {
     context.textAlign = "center";
-    return context.fillText("No job has started yet.", width / 2, height / 2);
+    return context.fillText(jobs.source.isCurrent ? "No job has started yet." : "The latencies are not known.", width / 2, height / 2);
   }
   const fromS = shown.reduce((least, job) => Math.min(least, job.start_s), Infinity);
   const toS = shown.reduce((most, job) => Math.max(most, job.start_s), fromS + 600);

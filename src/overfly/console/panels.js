@@ -11,7 +11,7 @@ const orElse = (items, words) => (items.length ? items : [html("li", { class: "e
 function gauge(name, timeS, share, title) {
   return html("li", { title },
     html("span", {}, name, html("small", {}, minuteOfDay(timeS))),
-    html("span", {}, `${Math.round(100 * share)}%`),
+    html("span", {}, share > 1 ? "overbooked" : `${Math.round(100 * share)}%`),
     bar(share, share > 0.9 ? "warn" : "busy"));
 }
 
@@ -21,10 +21,10 @@ export function drawLoad({ load, at_s, batteries }) {
   for (const kind of ["links", "passes"]) {
     const gauges = load[kind].map((c) =>
       gauge(`${called(c.sender)} → ${called(c.receiver)}`, c.start_s, c.share, `${span(c.end_s - c.start_s)} at ${Math.round(c.mbps)} Mbit/s`));
-    show($(`#${kind}`), orElse(gauges, "Nothing is reserved."));
+    show($(`#${kind}`), orElse(gauges, "Nothing is reserved at working nodes."));
   }
-  const gauges = load.stores.map((store) => gauge(called(store.satellite), store.at_s, store.share, "At its peak"));
-  show($("#stores"), orElse(gauges, "Nothing is reserved."));
+  const gauges = load.stores.map((store) => gauge(called(store.satellite), store.at_s, store.share, `At its peak, ${Math.round(100 * store.share)}% of what plans may reserve`));
+  show($("#stores"), orElse(gauges, "Nothing is reserved at working nodes."));
   $("#batteries").parentElement.hidden = !batteries.length;
   show($("#batteries"), batteries.slice(0, BATTERIES_SHOWN).map(({ satellite, charge_wh, share }) =>
     html("li", { title: `${inFull(satellite)} has at least ${Math.round(100 * share)}% left of its energy above the reserve` },

@@ -3,7 +3,7 @@
 import { sleep } from "./api.js";
 import { span } from "./time.js";
 
-const OVERDUE_WALL_S = 4;
+export const OVERDUE_WALL_S = 4;
 
 export class Source {
   #heardMs = null;
@@ -25,13 +25,28 @@ export class Source {
   /** As `poll`, for work that goes on, and calls `heard` itself. */
   async follow(work, restWallS = 1) {
     for (;;) {
-      if (!document.hidden) await work().catch((error) => this.#failed(error));
+      if (!document.hidden) await work().catch((error) => this.failed(error));
       await sleep(restWallS);
     }
   }
 
   heard() {
     [this.#heardMs, this.#trouble] = [performance.now(), null];
+  }
+
+  failed(error) {
+    if (error.status === 401) location.reload();
+    this.#trouble = error.message;
+    console.warn(error);
+  }
+
+  /** From now on it is about something else, which has yet to be heard. */
+  turnTo(name) {
+    [this.name, this.#heardMs, this.#trouble] = [name, null, null];
+  }
+
+  get isCurrent() {
+    return this.state === "current";
   }
 
   get state() {
@@ -50,12 +65,6 @@ export class Source {
 
   get #ageS() {
     return (performance.now() - this.#heardMs) / 1000;
-  }
-
-  #failed(error) {
-    if (error.status === 401) location.reload();
-    this.#trouble = error.message;
-    console.warn(error);
   }
 }
 

@@ -10,9 +10,12 @@ export const clock = {
   set({ now_s, speed }) {
     Object.assign(this, { toldS: now_s, speed, toldMs: performance.now() });
   },
-  /** Wall seconds since the site last answered. */
+  /** Wall seconds since the site last told the time. */
   sinceAnswerS() {
     return (performance.now() - this.toldMs) / 1000;
+  },
+  get isKnown() {
+    return this.toldMs > 0 && this.sinceAnswerS() < COAST_WALL_S;
   },
   /** It stops if the site does, so that a dead page does not look alive. */
   now() {
@@ -29,9 +32,10 @@ const dateInWords = (timeS) =>
   dateOf(timeS).toLocaleDateString("en", {
     year: yearOf(timeS) === yearOf(clock.now()) ? undefined : "numeric", month: "short", day: "numeric", timeZone: "UTC",
   });
-/** With its date unless that is today's, since at speed 120 a day lasts twelve minutes, and with any other year. */
-export const moment = (timeS, today = minuteOfDay) =>
-  dayOf(timeS) === dayOf(clock.now()) ? today(timeS) : `${dateInWords(timeS)} ${minuteOfDay(timeS)}`;
+/** With its year, unless that is this one. */
+export const dated = (timeS) => `${dateInWords(timeS)} ${minuteOfDay(timeS)}`;
+/** With its date unless that is today's, since at speed 120 a day lasts twelve minutes. */
+export const moment = (timeS, today = minuteOfDay) => (dayOf(timeS) === dayOf(clock.now()) ? today(timeS) : dated(timeS));
 export const count = (number) => number.toLocaleString("en");
 
 export function span(seconds) {

@@ -11,6 +11,7 @@ import rasterio
 
 from overfly.imaging.new_change import LOOKS_TAG, REMOVED_TAG
 from overfly.model import codec
+from overfly.model.principal import Principal
 from overfly.orders.order import Order, StandingOrder
 from overfly.runtime.etcd.state import encode_commit
 from tests.desk.test_clerk import HOUR_S, periods, place, place_standing, played
@@ -129,6 +130,16 @@ async def test_nothing_is_called_new_without_the_products_to_tell(tmp_path: Path
     world.stop(*"abc")
     await world.books.change(Order, first.key, as_under_way)
     assert await code(second.key) == 409
+
+
+@played
+async def test_an_observer_gets_no_pixels_of_what_is_new(tmp_path: Path) -> None:
+    world = await watching(4, 1)
+    await world.play(4 * HOUR_S)
+    deliver(world, tmp_path, FELLED)
+    world.holders[0] = Principal("olga", "observer")
+    with pytest.raises(httpx.HTTPStatusError, match="403"):
+        await new_in(world, periods(world)[0])
 
 
 @pytest.mark.parametrize(

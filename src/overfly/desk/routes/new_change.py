@@ -9,6 +9,7 @@ from fastapi import APIRouter, Path, Request, Response
 from fastapi.responses import StreamingResponse
 from starlette.exceptions import HTTPException
 
+from overfly.api.access import holder_of
 from overfly.api.description import Call
 from overfly.desk import series
 from overfly.desk.desk import Desk
@@ -33,6 +34,8 @@ def new_change_routes(desk: Desk) -> APIRouter:
 
         Parts count from 1. The GeoTIFF has the bands of the product, and a sixth that says which look that was.
         """
+        if holder_of(request).is_read_only:
+            raise HTTPException(403, "an observer's token gets no products")
         order = await requests.find(desk, Order, key, request)
         if not series.is_in_series(order):
             raise Refused(f"order {order.key!r} is in no series of a standing `change`; download its product")

@@ -14,7 +14,7 @@ from overfly.model import codec
 from overfly.model.principal import Principal
 from overfly.orders.order import Order, StandingOrder
 from overfly.runtime.etcd.state import encode_commit
-from tests.desk.test_clerk import HOUR_S, periods, place, place_standing, played
+from tests.desk.test_clerk import HOUR_S, NO_ROOM, periods, place, place_standing, played
 from tests.desk.test_edits import WATCH, ask
 from tests.desk.world import EPOCH, World
 from tests.imaging.test_change import all_over, fleet_with, marks, opened, product_of
@@ -130,6 +130,23 @@ async def test_nothing_is_called_new_without_the_products_to_tell(tmp_path: Path
     world.stop(*"abc")
     await world.books.change(Order, first.key, as_under_way)
     assert await code(second.key) == 409
+
+
+@played
+async def test_a_period_that_is_overtaken_after_an_edit_counts_from_its_capture(tmp_path: Path) -> None:
+    world = await watching(24)
+    for_now = msgspec.structs.replace(NO_ROOM, may_pass=True)
+    world.refusal_of = lambda job: for_now if "T000000Z" in job.key and world.now_s < 6 * HOUR_S else None
+    await world.play(HOUR_S)
+    await ask(world, "PATCH", WATCH, schedule="FREQ=HOURLY;INTERVAL=4;COUNT=3")
+    await world.play(11 * HOUR_S)
+    deliver(world, tmp_path, FOREST, FELLED, FELLED)
+    second, first, _ = world.admitted
+    assert [await new_in(world, it) for it in periods(world)] == [
+        ("marked", [second], []),
+        ("no change", [], []),
+        ("no change", [first], []),
+    ]
 
 
 @played

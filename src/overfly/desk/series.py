@@ -7,6 +7,7 @@ the periods between two edits of the area, the resolution or the baseline.
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from datetime import datetime
+from itertools import pairwise
 from typing import TypeVar
 
 import msgspec
@@ -53,25 +54,33 @@ def is_in_series(order: Order) -> bool:
     return order.recipe == "change" and order.series > 0
 
 
-def parts_before(order: Order, number: int, orders: Iterable[Order]) -> list[Part]:
-    """Return the parts of earlier periods with the same baseline that have a product of a part's ground.
+def parts_before(
+    order: Order, number: int, orders: Iterable[Order], time: datetime
+) -> list[tuple[Order, Part]]:
+    """Return the parts that have a product of a part's ground, of other periods that opened before `time`.
 
-    Those that may yet get one count too. The latest is first.
+    They have the same baseline, and those that may yet get a product count too. The latest period is first.
     """
-    box, found = order.parts[number].bbox, list[list[Part]]()
-    periods = (it for it in orders if _chain(it) == _chain(order) and it.created < order.created)
-    for period in _latest_first(periods):
+    box, found = order.parts[number].bbox, list[list[tuple[Order, Part]]]()
+    periods = (it for it in orders if _chain(it) == _chain(order) and it.key != order.key)
+    for period in _latest_first(it for it in periods if it.created < time):
         is_same = period.series == order.series
         near = (
             period.parts[number : number + 1]
             if is_same
             else (it for it in period.parts if _is_near(it.bbox, box))
         )
-        if parts := [it for it in near if it.status == "delivered" or not it.ended]:
+        if parts := [(period, it) for it in near if it.status == "delivered" or not it.ended]:
             found.append(parts)
         if len(found) == MOST_PERIODS:
             break
     return [part for parts in found for part in parts]
+
+
+def take_turns(periods: Iterable[Order]) -> bool:
+    """Return whether each period closes before the next opens. After an edit, one may overtake another."""
+    windows = sorted({it.terms.window for it in periods if it.terms.window})
+    return all(closes <= opens for (_, closes), (opens, _) in pairwise(windows))
 
 
 def still_needed(orders: Sequence[Order], standing_orders: Iterable[StandingOrder]) -> set[str]:

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
+from datetime import datetime, timedelta
 from functools import partial
 from typing import Annotated, TypeVar
 
@@ -16,8 +17,9 @@ from overfly.desk.desk import Desk
 from overfly.desk.routes import requests
 from overfly.imaging.new_change import NewChange
 from overfly.model.errors import NotFound, Refused, Unavailable
+from overfly.model.job import CAPTURE
 from overfly.model.job_format import GEOTIFF
-from overfly.orders.order import Order
+from overfly.orders.order import Order, Part
 
 MAX_PRODUCT_BYTES = 256_000_000
 CALLS = {"get /v1/orders/{key}/parts/{number}/new": Call(GEOTIFF, (200, 403, 404, 409, 410, 422))}
@@ -55,7 +57,7 @@ async def _new_in(desk: Desk, order: Order, index: int) -> bytes:
     if (product := await _product(desk, own)) is None:
         raise HTTPException(410, f"the product of {own!r} has been deleted, or has expired")
     new = await _made(own, partial(NewChange, product))
-    for part in series.parts_before(order, index, desk.books.all(Order)):
+    for part in await _looks_before(desk, order, index):
         if not new.wants_more:
             break
         if not part.ended:
@@ -65,6 +67,23 @@ async def _new_in(desk: Desk, order: Order, index: int) -> bytes:
         else:
             await _made(part.job, partial(new.look_back_to, part.job, product))
     return await _made(own, partial(new.as_cog, desk.ground.fleet.epoch))
+
+
+async def _looks_before(desk: Desk, order: Order, index: int) -> list[Part]:
+    """Return the parts that were, or may have been, captured before one of `order`. The latest capture is first."""
+    own = await _captured(desk, order, order.parts[index])
+    found = series.parts_before(order, index, desk.books.all(Order), own)
+    if series.take_turns([order, *(period for period, _ in found)]):
+        return [part for _, part in found]
+    timed = [(await _captured(desk, period, part), part) for period, part in found]
+    return [part for time, part in sorted(timed, key=lambda it: it[0], reverse=True) if time < own]
+
+
+async def _captured(desk: Desk, period: Order, part: Part) -> datetime:
+    """Return when a part's product was first captured. For one that has none, that is when its period opened."""
+    history = await desk.ground.history(part.job) if part.status == "delivered" else None
+    times_s = [task.start_s for task in history.tasks if task.op == CAPTURE] if history else []
+    return desk.ground.fleet.epoch + timedelta(seconds=min(times_s)) if times_s else period.created
 
 
 async def _product(desk: Desk, key: str) -> bytes | None:

@@ -36,3 +36,8 @@ Of 200 seeds, none was then off by more than 0.105, which is the rounding of dar
 Without the rule on haze, thin haze that the mask misses is a difference like any other. Around small clouds with hazy edges, 3 of 1,869 pixels were marked. A scene that states its cloud has none.
 
 Ground that the baseline does not show has no data until its owner moves the baseline. To take the first later look instead would have been the moving baseline again.
+
+## Cloud in the baseline
+
+At first the baseline was still each pixel's latest *clear* scene. Where the named scene had cloud, one 17 months older stood in, and the product said that it had data. A felling from before `--since` then read as a loss, and a real loss on regrown ground as no change.
+The baseline is now the latest scene that has the pixel at all, and its cloud is no data. Two tests had pinned the old behaviour. They now assert the holes, and that an earlier `--since` shows the loss.

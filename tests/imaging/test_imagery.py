@@ -390,9 +390,11 @@ def test_small_clouds_are_no_change_between_two_captures_either(tmp_path):
 
 
 @pytest.mark.parametrize(("seed", "least_pixels"), [(None, 850), (1, 100)])
-def test_a_loss_shows_through_two_cloudy_scenes(tmp_path, seed, least_pixels):
+def test_a_loss_behind_two_cloudy_scenes_shows_only_from_a_baseline_before_them(tmp_path, seed, least_pixels):
     scenes = (FOREST, None), (CLOUD, None), (CLOUD, None), (FELLED, seed)
-    gains = gains_among_specks(tmp_path, *scenes, side=100)
+    for baseline_s in (None, -500 * DAY_S):
+        assert len(gains_among_specks(tmp_path, *scenes, side=100, baseline_s=baseline_s)) == 0
+    gains = gains_among_specks(tmp_path, *scenes, side=100, baseline_s=-1100 * DAY_S)
     assert len(gains) > least_pixels and np.all(gains <= -16)
 
 
@@ -408,11 +410,11 @@ def test_specks_that_no_other_scene_has_are_holes(tmp_path, oldest):
     assert not np.any(abs(gains) >= 16)
 
 
-def test_cloud_in_the_earlier_scene_is_no_change(tmp_path):
+def test_cloud_in_the_earlier_scene_has_no_data(tmp_path):
     write_scene(tmp_path / "scenes" / "2024-06-01.tif", FOREST, FOREST)
     write_scene(tmp_path / "scenes" / "2025-06-01.tif", CLOUD, FELLED)
     write_scene(tmp_path / "scenes" / "2026-06-01.tif", FOREST, FOREST)
-    assert ndvi_change(fleet_of(tmp_path)) == pytest.approx([0, -LOSS], abs=0.02)
+    assert ndvi_change(fleet_of(tmp_path)) == [None, pytest.approx(-LOSS, abs=0.02)]
 
 
 def test_an_earlier_product_serves_as_a_scene_of_its_own_date(tmp_path):

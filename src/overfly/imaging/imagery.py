@@ -164,11 +164,10 @@ class Imagery:
     def _clear_ground(
         self, grid: Grid, time_s: float, present_s: float | None, *, before_shown: bool
     ) -> tuple[Words, NDArray[np.bool_]]:
-        """Return each pixel from the latest scene in which it is clear, and where any scene is early enough.
+        """Return each pixel from the latest scene that has it, and where any scene is early enough.
 
         With `before_shown`, that scene must be of an earlier day than the one that a capture shows there.
-        Specks that may be cloud leave a hole: if they are ground, an older scene would show an old change.
-        With `present_s`, the ground between them fills that hole.
+        Its cloud leaves a hole, since an older scene would show a change from before the baseline, or hide a later one.
         """
         picture, is_open = blank(grid), np.ones((grid.height, grid.width), np.bool_)
         before_s = np.full(picture.shape, np.nan if before_shown else np.inf)
@@ -176,10 +175,11 @@ class Imagery:
         for date_s, scene, layer in self._layers(grid, time_s):
             has_past |= date_s < before_s
             clear = without(layer, scene.cloud_in(layer))
-            if (settled := is_open & (date_s < before_s) & (clear != 0)).any():
+            settled = is_open & (date_s < before_s) & layer.has_data
+            if (wanted := settled & (clear != 0)).any():
                 scene.check_infrared()
                 clear *= ~scene.blends_cloud(grid)
-                np.copyto(picture, self._comparable(scene, grid, clear, settled, present_s), where=settled)
+                np.copyto(picture, self._comparable(scene, grid, clear, wanted, present_s), where=wanted)
             before_s[layer.has_data & np.isnan(before_s)] = self._day_before_s(date_s)
             if not (is_open := is_open & ~settled).any():
                 break

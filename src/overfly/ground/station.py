@@ -173,6 +173,8 @@ class StationCore(Agent):
                 self._transfer.offered_lone(message)
             case msg.Keeping():
                 self._lone.confirmed(message)
+            case msg.Fetch(purpose="count"):
+                self.calls.reply(message, self.products.answer(message))
             case msg.Fetch() | msg.FetchPieces() | msg.FetchLone() if self.calls.has_seen(message):
                 pass  # The bytes have been sent, and may still be on their way.
             case msg.FetchLone() if not self._lone.lets_fetch(message.output, message.caller):

@@ -90,18 +90,24 @@ class Calls:
 
     def ask_while_heard(self, site: str, kind: _Kind[P], *args: P.args, **kwargs: P.kwargs) -> Future[Answer]:
         """Like `ask`, for an answer that is as good if it is late. The request is repeated, ever less often."""
-        host = self._host
-        call_id, answer = self._send(site, PATIENCE_WALL_S, kind, *args, **kwargs)
+        return self.ask_repeatedly(site, PATIENCE_WALL_S, ROUND_WALL_S, kind, *args, **kwargs)
 
-        def repeat_after(wall_s: float) -> None:
+    def ask_repeatedly(
+        self, site: str, wall_s: float, gap_wall_s: float, kind: _Kind[P], *args: P.args, **kwargs: P.kwargs
+    ) -> Future[Answer]:
+        """Like `ask`, for a small answer. The request is repeated after `gap_wall_s`, and then ever less often."""
+        host = self._host
+        call_id, answer = self._send(site, wall_s, kind, *args, **kwargs)
+
+        def repeat_after(gap_wall_s: float) -> None:
             def repeat() -> None:
                 if not answer.done:
                     self.tell(site, kind(host.name, call_id, *args, **kwargs))
-                    repeat_after(2 * wall_s)
+                    repeat_after(2 * gap_wall_s)
 
-            host.at(host.now() + wall_s * host.speed, repeat)
+            host.at(host.now() + gap_wall_s * host.speed, repeat)
 
-        repeat_after(ROUND_WALL_S)
+        repeat_after(gap_wall_s)
         return answer
 
     def ask_for_data(

@@ -19,7 +19,7 @@ from overfly.ground.network.messages import Fetch, ProductLost
 from overfly.ground.products.parts import parts_of
 from overfly.model import codec
 from overfly.model.job import Answer, Delivery
-from overfly.model.timeouts import CALL_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S
 
 
 class Absence(NamedTuple):
@@ -106,7 +106,9 @@ class Census:
         ]
 
     async def _counts(self, sites: Iterable[str], key: str, delivery: Delivery) -> dict[str, _Count]:
-        asked = {site: self._calls.ask(site, CALL_WALL_S, Fetch, key, delivery, 0, "count") for site in sites}
+        """Ask the sites for their counts. A census needs them all, so a lost one is asked for again."""
+        ask = self._calls.ask_repeatedly
+        asked = {s: ask(s, CALL_WALL_S, BEAT_WALL_S, Fetch, key, delivery, 0, "count") for s in sites}
         bodies = {site: (await answer).body for site, answer in asked.items()}
         return {site: codec.decode(body, _Count) for site, body in bodies.items() if body}
 

@@ -318,12 +318,14 @@ class Scrubber:
             spawn(self._try_to_mend(self._to_mend.popleft()))
 
     async def _try_to_mend(self, key: str) -> None:
+        """Mend a product, or queue it again. The time that a try has taken counts towards the pause before the next."""
+        again_s = self._host.now() + SILENT_WALL_S * self._host.speed
         if await self._mend(key, codec.decode(self._lacking[key], Delivery)):
             del self._lacking[key]
             await next_turn(self._host)
         else:
             self.short_of_a_copy.add(key)
-            await sleep(self._host, SILENT_WALL_S * self._host.speed)
+            await sleep(self._host, max(0, again_s - self._host.now()))
             self._to_mend.append(key)
         self._menders -= 1
         self._start_mending()

@@ -1,0 +1,13 @@
+# Lost messages kept a product single
+
+**Found by.** The swarm, in seed 57052127, which loses a fifth of all messages.
+
+**How it showed.** A site came back with an empty disk, and a product had one copy for 55 minutes.
+
+**Cause.** The product's bytes were lost four times in a row. Bytes are sent once for each request, so each loss takes 270 s to notice. A try then asked the other sites, took a census, and paused for 120 s. The census asked each site only once, so in three tries of four it waited its whole 240 s for a lost count. A try took up to 810 s.
+
+**Fix.** A census repeats its question, and a count is answered each time. The time that a try has taken counts towards its pause. Sending the bytes again at each repeat was rejected: on a slow network they may still be on their way, and repeats would choke it.
+
+**Left.** Each loss of the bytes still costs 270 s at speed 120, so about seven in a row would break the promise.
+
+**Test.** `test_lost_replies.py`. The seed itself drifts with the fix, and so proves nothing.

@@ -482,6 +482,9 @@
 
 | | |
 |---|---|
+| [a command took a closing contact](a-command-took-a-closing-contact.md) | |
+| [a loan overtook a plan](a-loan-overtook-a-plan.md) | |
+| [lost messages kept a product single](lost-messages-kept-a-product-single.md) | |
 | [a simulated station that was busy for a moment lost a booked pass](a-busy-simulated-station-lost-a-booked-pass.md) | |
 | [a cancellation missed a pass that new orbits had trimmed](a-cancellation-missed-a-trimmed-pass.md) | |
 | [a late capture took another job's turn of the camera](a-late-capture-took-anothers-turn.md) | |

@@ -7,9 +7,11 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.dtn.pacing import Pacer
-from overfly.ground.records.schema import LOAN, LOAN_OWNER, UNLOGGED
-from overfly.ground.sequencer.loans import LEASE_S
+from overfly.ground.records.schema import LIVE, LOAN, LOAN_OWNER, UNLOGGED
+from overfly.ground.sequencer.live_jobs import LiveJobs
+from overfly.ground.sequencer.loans import LEASE_S, Loans
 from overfly.ground.station import StationCore
+from overfly.ground.stream.messages import Save
 from overfly.model.bundles import DataBundle, SourceRoute
 from overfly.model.contact import Contact
 from overfly.model.fleet import Fleet
@@ -18,6 +20,7 @@ from overfly.model.messages import BELIEVE_S, SuspectCopies
 from overfly.model.plan import Hop, Reservations
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import STORE
+from overfly.resources.ledger import reserved_mb
 from overfly.satellite.borrowing import UNANSWERED_S
 from tests.pieces import cut
 from tests.simulation.stage import Stage, chain, diamond, early_and_late_capture, job
@@ -85,6 +88,33 @@ def test_room_is_reserved_before_a_lone_piece_takes_it_and_until_the_piece_has_g
     assert stage.ask(stage.leader(), "cancel", "a").code == 200
     stage.run(2 * LEASE_S)
     assert not lent_mb(stage) and not stage.holders("a", "cap")
+
+
+def test_a_loan_that_overfills_a_store_is_not_saved_before_a_plan_that_has_found_room_there(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    save, review, may_save, excess_mb = LiveJobs._save, Loans.review, Future[None](), {}
+
+    async def save_later(jobs: LiveJobs, asked: Save) -> None:
+        await may_save
+        await save(jobs, asked)
+
+    monkeypatch.setattr(LiveJobs, "_save", save_later)
+    monkeypatch.setattr(Loans, "review", lambda loans, _: review(loans, excess_mb))
+    stage = Stage(tmp_path, chain(not_before_s=86_400), shape="tight")
+    stage.until("elected")
+    committer, fleet = stage.ground_control.sequencer.committer, stage.world.fleet
+    while not committer.unsaved:
+        stage.run(1)
+    node = min(reserved_mb(fleet, committer.ledger.held["a"]))
+    excess_mb[node] = fleet.plannable_storage_mb(node)
+    while not lent_mb(stage):
+        stage.run(1)
+    stage.run(5)
+    assert not stage.world.cluster.get(LOAN + node)
+    may_save.resolve(None)
+    stage.run(10)
+    assert 0 < stage.world.cluster.get(LIVE + "a").revision <= stage.world.cluster.get(LOAN + node).revision
 
 
 @pytest.mark.usefixtures("full_passes")

@@ -104,7 +104,7 @@ class Committer:
 
         Flight limits tie a satellite's resources and times together, so with those the same node is enough.
         """
-        if self._overfills_unsaved(change):
+        if self.overfilled_unsaved(change):
             return True
         if not len(old_rows := self._replaced_rows()):
             return False
@@ -118,18 +118,19 @@ class Committer:
         shared = old_rows[(is_then & (new[..., tl.RESOURCE] == old_rows[:, tl.RESOURCE])).any(axis=0)]
         return len(shared) > 0 and not self._has_room_beside(change, shared)
 
-    def _overfills_unsaved(self, change: Sequence[Reservations]) -> bool:
-        """Return whether `change` overbooks, with data that lies in a store which an unsaved change has booked."""
+    def overfilled_unsaved(self, change: Sequence[Reservations]) -> set[str]:
+        """Return the jobs of unsaved changes that have booked a store where `change` has data, if it overbooks."""
         if not self.unsaved:
-            return False
+            return set()
         ledger, rows = self.ledger, np.concatenate(list(map(self.ledger.unpack, change)))
         if not len(stores := rows[rows[:, tl.FLAGS] & tl.SUNK > 0, tl.RESOURCE]):
-            return False
+            return set()
+        if not ledger.would_overbook(change, self._now()):
+            return set()
         others = self.unsaved.keys() & ledger.held.keys()
-        booked = (ledger.unpack(ledger.held[key])[:, tl.RESOURCE] for key in others)
-        return ledger.would_overbook(change, self._now()) and any(
-            np.isin(stores, some).any() for some in booked
-        )
+        return {
+            key for key in others if np.isin(stores, ledger.unpack(ledger.held[key])[:, tl.RESOURCE]).any()
+        }
 
     def _has_room_beside(self, change: Sequence[Reservations], shared: tl.Rows) -> bool:
         """Return whether the `shared` reservations are all of levels that hold both them and `change`.

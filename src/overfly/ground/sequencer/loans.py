@@ -27,8 +27,9 @@ from overfly.model.messages import (
     Loan,
 )
 from overfly.model.plan import Reservations
-from overfly.model.ports import Records
+from overfly.model.ports import Clock, Records, sleep
 from overfly.model.refusals import KeptForLonePieces, Refusal
+from overfly.model.timeouts import POLL_WALL_S
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import STORE, parts_of
 
@@ -55,9 +56,10 @@ class Loans:
     """The storage that satellites have been lent for lone pieces."""
 
     def __init__(
-        self, state: FleetState, writer: FencedWriter, committer: Committer, uplinks: Uplinks
+        self, clock: Clock, state: FleetState, writer: FencedWriter, committer: Committer, uplinks: Uplinks
     ) -> None:
         self._state, self._writer, self._committer, self._uplinks = state, writer, committer, uplinks
+        self._clock = clock
         self._lent: dict[str, Lent] = {}
         self._answers_due_s: dict[str, float] = {}
         self._excess_mb: dict[str, float] = {}
@@ -75,18 +77,32 @@ class Loans:
         concerned = sorted({*self._lent, *state.stores.lone, *excess_mb})
         revised = {node: self._revised(node) for node in concerned}
         changed = [node for node, loan in revised.items() if loan != self._loan(node)]
+        grown = [node for node in changed if revised[node].size_mb > self._loan(node).size_mb]
         for node in changed:
             self._reserve(node, revised[node])
-        for first in range(0, len(changed), _LOANS_PER_WRITE):
-            nodes = changed[first : first + _LOANS_PER_WRITE]
-            put = {LOAN + node: codec.encode(self._lent[node]) for node in nodes if node in self._lent}
-            ended = tuple(LOAN + node for node in nodes if node not in self._lent)
-            await self._writer.write_in_order(put, ended)
+        await self._save(changed, grown)
         for node in concerned:
             is_due = self._answers_due_s.get(node, 0) <= state.now_s
             if is_due and state.term.is_open and may_report(node, state):
                 way = self._uplinks.send(node, self._offer(node))
                 self._answers_due_s[node] = self._uplinks.router.awaited(node, way).answer_due_s
+
+    async def _save(self, changed: list[str], grown: list[str]) -> None:
+        """Write the loans that have changed. One that overfills a store follows the plans that found room before it."""
+        committer = self._committer
+        ahead = {node: committer.overfilled_unsaved([self._lent[node].reservations]) for node in grown}
+        await self._write([node for node in changed if not ahead.get(node)])
+        unsaved = set[str]().union(*ahead.values())
+        while (unsaved := unsaved & committer.unsaved.keys()) and self._state.term.is_open:
+            await sleep(self._clock, self._state.wall(POLL_WALL_S))
+        await self._write([node for node in grown if ahead[node]])
+
+    async def _write(self, changed: list[str]) -> None:
+        for first in range(0, len(changed), _LOANS_PER_WRITE):
+            nodes = changed[first : first + _LOANS_PER_WRITE]
+            put = {LOAN + node: codec.encode(self._lent[node]) for node in nodes if node in self._lent}
+            ended = tuple(LOAN + node for node in nodes if node not in self._lent)
+            await self._writer.write_in_order(put, ended)
 
     def _loan(self, node: str) -> Loan:
         return self._lent[node].loan if node in self._lent else _NO_LOAN

@@ -74,7 +74,7 @@ class Vacating:
         self._writer, self._ledger = writer, committer.ledger
         self._jobs: dict[str, _Unvacated] = {}
         self._answers_due_s: dict[str, float] = {}
-        self._loans = Loans(state, writer, committer, uplinks)
+        self._loans = Loans(host, state, writer, committer, uplinks)
 
     async def recover(self, log_bug: Callable[[str, Bug], None]) -> None:
         """Reserve the storage that the records say was not yet vacated under the last leader.

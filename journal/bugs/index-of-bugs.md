@@ -664,6 +664,7 @@
 | [room is called taken after it is free](room-is-called-taken-after-it-is-free.md) | open |
 | [a spare pressed for a copy that was not lost](a-spare-pressed-for-a-copy-that-was-not-lost.md) | open |
 | [spares outran their deletion](spares-outran-their-deletion.md) | open |
+| [a new leader takes a released input for lost](a-new-leader-takes-a-released-input-for-lost.md) | open |
 | [plugs that never ended](plugs-that-never-ended.md) | each node had 8 MB more than it needed |
 | [a test passed only on a slow host](a-test-passed-only-on-a-slow-host.md) | any overrun excused any late client |
 | [tests that raced their fleets](tests-that-raced-their-fleets.md) | one deleted before an upload had ended, and one had its faults due too soon |

@@ -115,6 +115,13 @@ def test_a_restore_learns_of_later_deletions_from_any_disk(tmp_path: Path) -> No
     ]
 
 
+def test_a_restore_keeps_the_deletion_of_a_failed_jobs_product(tmp_path: Path) -> None:
+    failed = replace(delivered("later"), status="failed", delivery=None, reason="too cloudy")
+    site(tmp_path / "lost/site", archived=[failed], also=tombstone(failed))
+    backup, left = take_backup(Api(), tmp_path / "backup"), find_leftovers(disks=[tmp_path / "lost"])
+    assert fates(backup, tmp_path / "data", left, "later") == ["deleted"]
+
+
 def test_a_restore_learns_of_later_removals_from_the_logs(tmp_path: Path) -> None:
     left = log(
         tmp_path / "lost",

@@ -179,7 +179,8 @@ class Since:
         """Return the tombstone of a restored job, if its product is removed and `horizon` does not say so."""
         has_expired = record.job_id in self._removed and not self.horizon.covers_product(record)
         removed = self._deleted.get(record.job_id, EXPIRED if has_expired else None)
-        return replace(record, removed=removed) if removed and record.delivery else None
+        is_shown = record.delivery or (record.status == "failed" and removed == DELETED)
+        return replace(record, removed=removed) if removed and is_shown else None
 
     def take_product(self, record: JobRecord) -> Path | None:
         """Return the file of a restored job's product, if the backup or a disk has it, and it has not been removed."""

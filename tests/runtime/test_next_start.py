@@ -86,7 +86,9 @@ def test_the_epoch_and_the_control_sites_cannot_change(tmp_path: Path, edit: tup
 def test_a_change_waits_for_the_jobs_under_way(tmp_path: Path) -> None:
     change_at_next_start(file := edited(tmp_path, *FASTER), data := stopped(tmp_path))
     write_first_copy(data / "disks/nodes/oregon" / RECORDS_FOLDER, {f"{LIVE}port": b""})
-    with pytest.raises(InputError, match="'port' were under way"):
+    with pytest.raises(
+        InputError, match=r"'port' were under way.*or had ended.*`overfly_jobs_under_way` is 0"
+    ):
         start(file, data)
     start(SMALL, data)
 

@@ -133,8 +133,9 @@ def admit(earlier: Earlier, fleet: Fleet, world: WorldDescription, place: Path) 
     _require_joined(earlier, fleet, stated.give_up, place)  # Some may have joined since the command.
     if jobs := jobs_under_way(earlier.records()):
         raise InputError(
-            f"{place}: changes the fleet ({changed}), but jobs such as {jobs[0]!r} were under way when it stopped; "
-            "start it on its earlier file, run `overfly admission pause`, and let them end or cancel them first"
+            f"{place}: changes the fleet ({changed}), but jobs such as {jobs[0]!r} were under way when it stopped, or "
+            "had ended too lately for their satellites to be done with them; start it on its earlier file, run "
+            "`overfly admission pause`, and stop once `overfly_jobs_under_way` is 0 in every site's /metrics"
         )
     return earlier.numbering_under(fleet, place)
 

@@ -139,3 +139,16 @@ def test_no_cluster_is_made_that_would_wait_for_its_epoch(tmp_path: Path, more: 
     said = overfly("cluster", "init", tmp_path / "bundles", "--fleet", file, *hosts, *more)
     assert (tmp_path / "bundles").exists() == bool(more) == (said.exit_code == 0)
     assert more or "`epoch` is 2199-01-04" in said.stderr
+
+
+@pytest.mark.parametrize("is_edited", [True, False])
+def test_an_update_names_the_joined_nodes_that_an_edit_of_its_own_file_drops(
+    tmp_path: Path, is_edited: bool
+) -> None:
+    folder = found(tmp_path, "a").folder
+    credentials.add_host(folder, Host("new", "127.0.0.9"), write_fleet(tmp_path / "new.toml", "ab"))
+    if is_edited:
+        own = folder / "fleet.toml"
+        own.write_text(own.read_text().replace("down_mbps = 400", "down_mbps = 300"))
+    said = overfly("cluster", "update", folder)
+    assert said.exit_code == 0 and ("fleet.toml leaves out b." in said.stderr) == is_edited

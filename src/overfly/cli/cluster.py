@@ -109,12 +109,14 @@ def update(
     from overfly.runtime.cluster import credentials
     from overfly.runtime.cluster.file import read_cluster
 
-    joined = read_cluster(folder / credentials.CLUSTER).places
+    before = read_cluster(folder / credentials.CLUSTER)
     _announce(bundle := credentials.update(folder, fleet, lambda: _require_idle(folder)), as_json)
-    if fleet and (left_out := [node for node in joined if node not in bundle.fleet.index]):
+    left_out = [node for node in before.places if node not in bundle.fleet.index]
+    if left_out and bundle.cluster.fleet_stated != before.fleet_stated:
         print(
-            f"overfly: {fleet} leaves out {', '.join(left_out)}. If it changes the fleet, they are gone once the hosts "
-            "start on it. To keep them, update again with a copy of the file that added them.",
+            f"overfly: {fleet or folder / credentials.FLEET} leaves out {', '.join(left_out)}. If it changes the "
+            "fleet, they are gone once the hosts start on it. To keep them, update again with a copy of the file that "
+            "added them.",
             file=sys.stderr,
         )
     if not as_json:

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.ground.sequencer.admission.unservable import refusal_unplanned
-from overfly.imaging import operations
+from overfly.imaging import change, operations
 from overfly.imaging.camera import photograph
 from overfly.imaging.grid import MIN_PIXELS, Grid
 from overfly.imaging.raster import Raster, Shot, Words, blank
@@ -99,6 +99,6 @@ def test_a_change_of_many_tiles_does_not_go_over_all_of_them_for_each(
             compared.append(self.size)
             return np.asarray(self) != other
 
-    monkeypatch.setattr(operations, "blank", lambda grid: blank(grid).view(Counted))
-    operations.change(captures, operations.Context(pixels := len(captures) * MIN_PIXELS, Terrain()))
+    monkeypatch.setattr(change, "blank", lambda grid: blank(grid).view(Counted))
+    change.change(captures, operations.Context(pixels := len(captures) * MIN_PIXELS, Terrain()))
     assert pixels < sum(compared) < 10 * pixels

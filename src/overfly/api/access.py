@@ -18,7 +18,6 @@ from overfly.api.fair_starts import FairStarts
 from overfly.api.preconditions import precondition_of, with_version
 from overfly.api.replies import as_http_errors, as_json, json_body
 from overfly.api.revocable import AnswerEnded, is_held, while_held
-from overfly.api.stapi import PREFIX as STAPI
 from overfly.api.waiting import HAS_LEFT, IS_WAITING, waiting_for
 from overfly.model.errors import Unavailable
 from overfly.model.fields import convert
@@ -28,6 +27,7 @@ from overfly.model.principal import DEFAULT_QUOTA, Principal, QuotaChange
 from overfly.security.rejections import Rejections
 from overfly.security.tokens import FRESH_WALL_S, Tokens
 
+STAPI = "/v1/stapi"
 ON_TOKEN = "on token"
 """The ASGI scope key of the server's callback, which is told the caller's name once a token or link is verified."""
 

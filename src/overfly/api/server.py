@@ -22,9 +22,8 @@ from uvicorn._types import ASGI3Application
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol, RequestResponseCycle
 from uvicorn.server import ServerState
 
-from overfly.api.access import ON_TOKEN
+from overfly.api.access import ON_TOKEN, STAPI
 from overfly.api.replies import BODY_BYTES, PART_BYTES, in_parts, too_large
-from overfly.api.stapi import PREFIX as STAPI_PREFIX
 from overfly.api.waiting import HAS_LEFT, HEARS, IS_WAITING, Line
 from overfly.model.batch import BATCH_BYTES, BATCHES
 from overfly.model.new_orbits import ORBITS, ORBITS_BYTES
@@ -156,7 +155,7 @@ class _Connection(HttpToolsProtocol):
     def line_of(self, sock: socket.socket, scope: Scope) -> Line:
         """Return the `Line` of the request that is being answered, and have uvicorn write that answer through it."""
         assert self._answering is not None
-        may_take_long = scope["path"].startswith((STAPI_PREFIX, BATCHES))
+        may_take_long = scope["path"].startswith((STAPI, BATCHES))
         line = Line(sock, self.transport, version=scope["http_version"], may_take_long=may_take_long)
         self._answering.transport = cast(asyncio.Transport, line)
         return line

@@ -10,9 +10,9 @@ import traceback
 
 from starlette.types import ASGIApp, Receive, Scope, Send
 
+from overfly.api.access import STAPI
 from overfly.ground.service.jobs import JobService
 
-PREFIX = "/v1/stapi"
 DOCS = "/docs/stapi"
 
 
@@ -22,11 +22,11 @@ def with_stapi(native: ASGIApp, service: JobService) -> ASGIApp:
     def load() -> ASGIApp:
         from overfly.api.stapi.app import make_stapi
 
-        return make_stapi(service, PREFIX, DOCS)
+        return make_stapi(service, STAPI, DOCS)
 
     async def route(scope: Scope, receive: Receive, send: Send) -> None:
         nonlocal loading
-        if not scope["path"].startswith((PREFIX, DOCS)):
+        if not scope["path"].startswith((STAPI, DOCS)):
             return await native(scope, receive, send)
         loading = loading or asyncio.create_task(asyncio.to_thread(load))
         try:

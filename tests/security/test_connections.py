@@ -4,7 +4,6 @@ import asyncio
 import select
 import socket
 from contextlib import ExitStack, suppress
-from types import SimpleNamespace
 
 import pytest
 import uvloop
@@ -141,31 +140,3 @@ def test_a_flood_from_many_addresses_can_keep_a_newcomer_out(monkeypatch: pytest
 def test_many_addresses_share_few_handshakes_and_keep_no_member_out(monkeypatch: pytest.MonkeyPatch) -> None:
     served = served_amid_strangers(monkeypatch, has_called_before=True)
     assert served.count(MEMBER) == 3 and len(served) <= 3 + 5
-
-
-def test_valid_tokens_earn_clients_no_more_handshakes_than_the_loop_has_time_for(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    """No time passes for the paces, so each caller that is served is one of a single burst."""
-    monkeypatch.setattr("overfly.security.leaky_bucket.time", SimpleNamespace(monotonic=lambda: 0.0))
-    limit, served = ConnectionLimit(64), list[socket.socket]()
-
-    async def serve(connection: socket.socket, _: str) -> None:
-        served.append(held.enter_context(connection))
-        limit.discard(connection)  # It has shown a token, which earns its address more turns.
-        await asyncio.Event().wait()
-
-    async def scenario() -> None:
-        accepting = asyncio.create_task(
-            accept_for_ever(listener, limit, serve, is_tls=True, is_for_clients=True)
-        )
-        await until(lambda: len(asyncio.all_tasks()) == 2 + len(callers) and bool(served))
-        await asyncio.sleep(0.05)
-        accepting.cancel()
-
-    monkeypatch.setattr(connections, "STUCK_WALL_S", 3600)
-    with ExitStack() as held:
-        listener = held.enter_context(socket.create_server(("127.0.0.1", 0), backlog=128))
-        callers = [held.enter_context(socket.create_connection(listener.getsockname())) for _ in range(40)]
-        uvloop.run(scenario())
-    assert 0 < len(served) < 10

@@ -23,8 +23,6 @@ HANDSHAKES_PER_S, HANDSHAKE_BURST = 30, 30
 """A whole burst may fall into one turn of the loop, which must stay far shorter than an election timeout."""
 _STRANGERS_RATES, _STRANGERS_BURSTS = 4, 2
 """All addresses that are not known together get so many times what one address does."""
-_IDLE_COST_WALL_S, _BUSY_COST_WALL_S, _LAG_COST = 1 / 600, 1 / 30, 3
-"""Clients' handshakes are between these times apart: the first, plus this many times the lag of the event loop."""
 _ADDRESSES = 4096
 _ACCEPTS_PER_TURN = 16
 """All stations call a new leader at once, just when the turns of its loop are longest."""
@@ -128,27 +126,6 @@ class _Handshakes:
                 self._pace.charge(self._cost_wall_s * turn.result())
 
 
-class _LoopsHandshakes(_Handshakes):
-    """The turns of all callers together. They come more slowly the later the event loop runs.
-
-    A client that waits for an answer opens another connection for its next request. So if handshakes held up the
-    answers, there would be ever more of them.
-    """
-
-    def __init__(self) -> None:
-        super().__init__()
-        self._cost_wall_s, self._pace = _IDLE_COST_WALL_S, LeakyBucket(6 * _IDLE_COST_WALL_S)
-
-    async def take_turn(self, connection: socket.socket) -> bool:
-        if has_turn := await super().take_turn(connection):
-            loop = asyncio.get_running_loop()
-            due_s = loop.time() + TICK_WALL_S
-            loop.call_at(
-                due_s, lambda: self._pace.charge(min(_LAG_COST * (loop.time() - due_s), _BUSY_COST_WALL_S))
-            )
-        return has_turn
-
-
 def _has_hung_up(connection: socket.socket) -> bool:
     hang_up = select.poll()
     hang_up.register(connection, select.POLLRDHUP)
@@ -161,7 +138,6 @@ async def accept_for_ever(
     serve: Callable[[socket.socket, str], Coroutine[None, None, None]],
     *,
     is_tls: bool = False,
-    is_for_clients: bool = False,
 ) -> None:
     """Accept connections on `listener` until cancelled, and run `serve` on each, with the caller's IP address.
 
@@ -174,7 +150,6 @@ async def accept_for_ever(
 
     handshakes_of = lru_cache(_ADDRESSES)(lambda _: _Handshakes())
     strangers = _Handshakes(_STRANGERS_RATES, _STRANGERS_BURSTS)
-    everybody = _LoopsHandshakes()
 
     async def attend(connection: socket.socket, address: str) -> None:
         def on_gone(has_ended: bool) -> None:
@@ -186,10 +161,7 @@ async def accept_for_ever(
 
         async def take_turns() -> bool:
             has_turn = await handshakes.take_turn(connection)
-            has_turn = has_turn and (
-                address in unauthenticated.known or await strangers.take_turn(connection)
-            )
-            return has_turn and (not is_for_clients or await everybody.take_turn(connection))
+            return has_turn and (address in unauthenticated.known or await strangers.take_turn(connection))
 
         handshakes, waiting, is_let_in = handshakes_of(address), asyncio.current_task(), False
         unauthenticated.add(connection, address, on_gone)

@@ -16,6 +16,10 @@ Forty analysts sent twice what `examples/small.toml` bears, for a minute. With o
 | Credits that the leader states with each answer, kept in the API process | 79% in one run, and calm 95 s later. One try of 44,700 timed out. |
 | That, with the last credits kept from the leader's own site | 102% in one run, and calm 82 s later. No try timed out. |
 
+Under ten times the load it collapsed again, for another reason. Late answers made clients open more connections, each valid handshake earned two more, and the leader's API process spent 0.7 to 0.9 of its core. It also carries etcd's traffic.
+Commit `443c88a4` let clients' handshakes come more slowly the later that loop ran, down to 30 a second. The fleet then decided 70 jobs a second of its usual 74, in a run that we stopped after its minute.
+But 800 clients behind one address then had 121 of 686 calls unanswered with no fault, and a looser tuning failed both trials. So the next commit took it out, and that collapse is open.
+
 The machine was shared, and the usual rate moved by a fifth within a run, so the last step's own gain is not certain. The leader's core is the limit: its main process takes 0.4, its planner 0.3 and its API process 0.2.
 In the simulator, 400 jobs took 404 plans and 400 tries at the leader under twice the load, and 405 and 405 under ten times.
 

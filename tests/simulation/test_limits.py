@@ -49,5 +49,5 @@ def test_a_second_copy_takes_booked_room_if_there_is_no_other(
         "tests.swarm.trial.text_of", lambda shape: text_of(shape).replace("[overfly]", no_share)
     )
     stage, _ = with_lone_pieces_in_booked_room(tmp_path)
-    stage.judge()
+    assert stage.judge().problems == []
     assert stage.all("failure", kind="store_full")

@@ -325,7 +325,7 @@ def has_intact_segments(archive: Archive) -> bool:
 def unheard_orbits(world: World) -> Iterator[str]:
     """Yield each node that lacks the latest orbits, or has not confirmed them, though word can reach it.
 
-    It can reach a satellite by a contact that it knows of, or by a hail from a station that it knows and that works.
+    It can reach a satellite by a contact that it knows of, or by a hail from any station that works.
     """
     plan, now_s = world.contacts, world.timeline.now_s
     sites = (world.machines[site] for site in world.fleet.sites)
@@ -343,7 +343,7 @@ def unheard_orbits(world: World) -> Iterator[str]:
         known = machine.core.almanac
         if name not in away and (name in behind or known.stamp != stamp):
             coming = plan.of(name, now_s, now_s + 86_400)
-            hailers = {one.name for one in machine.core.fleet.stations} - away
+            hailers = {one.name for one in world.fleet.stations} - away
             if any(
                 c.peer in hailers or plan.added_in(name, c.peer, c.start_s, c.end_s) <= known.latest
                 for c in coming

@@ -269,9 +269,6 @@ class Node(Protocol):
     def would_point(self, added_in: int, contact: Contact) -> bool:
         """Return whether the node has heard in time of the version of the fleet that has added a contact."""
 
-    def would_answer(self, contact: Contact) -> bool:
-        """Return whether the node would answer a hail in a contact for which it does not point: see `dtn/agent.py`."""
-
 
 class Entry(Extensible, frozen=True):
     key: str

@@ -212,7 +212,7 @@ class Radios:
                 added_in, contact
             ):
                 continue
-            if core.would_answer(contact):
+            if self._fleet.is_station(peer) and core.would_point(FIRST_VERSION, contact):
                 self._listening.add((node, peer, start_s))
                 self._notify(Frame(node, peer, notice="listen", from_s=start_s))
             else:

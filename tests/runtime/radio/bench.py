@@ -13,6 +13,7 @@ import uvloop
 from overfly.model.almanac import FIRST_VERSION
 from overfly.model.bundles import Bundle, ControlBundle, DataBundle
 from overfly.model.contact import Contact
+from overfly.model.fleet import Fleet
 from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.runtime.radio.radio import Radio
 from overfly.security.identity import Identity
@@ -81,9 +82,6 @@ class Listener:
 
     def would_point(self, added_in: int, contact: Contact) -> bool:
         return added_in <= self.version
-
-    def would_answer(self, contact: Contact) -> bool:
-        return contact.peer == STATION
 
     def link_up(self, contact: Contact) -> None:
         self.transcript.append((round(self._clock.now()), "hail" if contact.is_hail else "up"))
@@ -156,12 +154,14 @@ class Bench:
         addresses: dict[str, tuple[str, int]] | None = None,
         credentials: Path | None = None,
         key: bytes = LOOPBACK_KEY,
+        known: Fleet = FLEET,
     ) -> Listener:
         """Its contacts are in TLS if it is given credentials."""
         core = Listener(self.clock)
         identity = Identity(credentials or self.folder / "credentials", name, Rejections(core.log))
         where = self.addresses | (addresses or {})
         core.radio = Radio(
+            known,
             FLEET,
             name,
             self.windows,

@@ -135,6 +135,8 @@ class Codec:
         return self._bundle(primary, parts)
 
     def _ipn_endpoint(self, node: str, service: str) -> Endpoint:
+        if node not in self._fleet.numbers:  # A station that hails may be known only by its name.
+            return _dtn_endpoint(node, service)
         return (2, (self._fleet.ipn_number(node), _IPN_SERVICES[service]))
 
     def _bundle(self, primary: Primary, parts: list[Block]) -> Bundle:

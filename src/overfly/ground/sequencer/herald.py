@@ -167,12 +167,11 @@ class Herald:
         for hour_s in range(0, MAX_LOOKAHEAD_S, 3600):
             for c in state.contacts.of(satellite, state.now_s + hour_s, state.now_s + hour_s + 3600):
                 its = satellite, c.peer, c.start_s, c.end_s
-                may_hail = state.fleet.is_station(c.peer) and c.peer not in strangers
                 if c.peer in avoid or state.denied.cover(*its):
                     continue
-                if not may_hail and state.contacts.added_in(*its) > known:
+                if not state.fleet.is_station(c.peer) and state.contacts.added_in(*its) > known:
                     continue
-                if way := self._uplinks.router.route(c.peer, (satellite, *strangers)):
+                if way := self._uplinks.router.route(c.peer, (satellite, *strangers - {c.peer})):
                     at_s = max(
                         c.start_s + settings.open_guard_s, state.now_s, *(hop.end_s for hop in way.route)
                     )

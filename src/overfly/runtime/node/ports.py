@@ -82,11 +82,12 @@ class ProcessHost:
         fleet, folders = deployment.fleet, deployment.folders
         self.name, self._folder = name, folders.node(name)
         self.clock = MissionClock.open(folders.clock)
-        self.link_faults = LinkFaults(folders.link_faults, fleet)
         self._world = TrueOrbits(
             contacts.almanac, NoticeFile(folders.contacts / COMMITTED, fleet), deployment.changes
         )
         self.true_orbits = self._world.almanac
+        true_fleet = self.true_orbits.living(fleet)
+        self.link_faults = LinkFaults(folders.link_faults, fleet, true_fleet)
         hardware = self.true_orbits.roster(fleet, self.clock.now()).capabilities.get(name)
         try:
             self.disk = SqliteDisk(
@@ -111,6 +112,7 @@ class ProcessHost:
         addresses = Addresses(deployment, "radio")
         self.radio = Radio(
             fleet,
+            true_fleet,
             name,
             contacts.following(self.true_orbits),
             self.clock,

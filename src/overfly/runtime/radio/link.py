@@ -53,7 +53,10 @@ class Role(Enum):
 
 
 class Link:
-    def __init__(self, radio: RadioContext, contact: Contact, address: tuple[str, int], role: Role) -> None:
+    def __init__(
+        self, radio: RadioContext, contact: Contact, address: tuple[str, int] | None, role: Role
+    ) -> None:
+        """An end that only listens has no `address` for its peer, of which it may never have heard."""
         self.contact, self.role = contact, role
         self.phase = Phase.WAITING
         self._radio, self._clock, self._timeouts = radio, radio.clock, radio.timeouts
@@ -110,9 +113,9 @@ class Link:
         timely = (
             self.dials_from_s <= self._clock.now() < self.contact.end_s - self._timeouts.dial_ahead_s - SKEW_S
         )
-        if wanted and timely and self.may_write():
+        if self._address and wanted and timely and self.may_write():
             self._connection = self._radio.connection(self, to=self.contact.peer)
-            self._dialling = start_duty(self._connect(self._connection))
+            self._dialling = start_duty(self._connect(self._connection, *self._address))
 
     def expects_call(self) -> bool:
         begun = self._clock.now() >= self.contact.start_s - self._timeouts.dial_ahead_s - SKEW_S
@@ -220,8 +223,8 @@ class Link:
         excused = self._clock.now() >= self.contact.end_s or self._timeouts.just_woke()
         self._lose(broken=error is not None or not excused)
 
-    async def _connect(self, connection: Connection) -> None:
-        (host, port), reached = self._address, self._radio.reached
+    async def _connect(self, connection: Connection, host: str, port: int) -> None:
+        reached = self._radio.reached
         try:
             # The address is forgotten unless the call gets through, since the host may have moved.
             await asyncio.get_running_loop().create_connection(

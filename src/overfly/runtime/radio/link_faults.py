@@ -22,13 +22,13 @@ _ARMED, _STRUCK = 1, 2
 
 
 class LinkFaults:
-    def __init__(self, path: Path, fleet: Fleet) -> None:
-        """Open the file, or create it with every flag clear."""
-        self._path, self._fleet = path, fleet
+    def __init__(self, path: Path, fleet: Fleet, world: Fleet | None = None) -> None:
+        """Open the file, or create it with every flag clear. `world` may have nodes that `fleet` has not heard of."""
+        self._path, self._fleet, self._world = path, fleet, world or fleet
         self._map()
 
     def _map(self) -> None:
-        self._numbers = self._fleet.numbers
+        self._numbers = self._world.numbers | self._fleet.numbers
         size = len(self._numbers) * _FLAGS * _FLAG_BYTES
         with self._path.open("a+b") as file:
             make_room(file, size)

@@ -61,6 +61,7 @@ class Radio:
     def __init__(
         self,
         fleet: Fleet,
+        world: Fleet,
         name: str,
         contacts: Contacts,
         clock: NodeClock,
@@ -72,7 +73,11 @@ class Radio:
         loopback_key: bytes | None,
         variation: Variation = EXACT,
     ) -> None:
-        """Prepare a radio. Its contacts use TLS, unless there is a `loopback_key` to authenticate them with."""
+        """Prepare a radio. Its contacts use TLS, unless there is a `loopback_key` to authenticate them with.
+
+        `fleet` has the nodes of which this one has heard, and `world` has all those that `contacts` may name.
+        """
+        self._world = world
         self._identity, self._loopback_key, self._variation = identity, loopback_key, variation
         self._fleet, self._name, self._contacts, self._clock = fleet, name, contacts, clock
         self._link_faults, self._addresses, self._log, self._meter_path = link_faults, addresses, log, meter
@@ -131,7 +136,8 @@ class Radio:
             self._pointed_early.append(contact)
             return
         role = role or (Role.CALLS if self._ends(contact)[0] == self._name else Role.ANSWERS)
-        link, clock = Link(self._context, contact, self._addresses[contact.peer], role), self._clock
+        address = None if role is Role.LISTENS else self._addresses[contact.peer]
+        link, clock = Link(self._context, contact, address, role), self._clock
         bisect.insort(self._links, link, key=lambda link: link.contact.start_s)
         if any(_is_part_of(contact, whole) for whole in self._cancelled):
             link.cancel()
@@ -274,15 +280,16 @@ class Radio:
     def _point_if_heard(self, contact: Contact, added_in: int) -> None:
         """A satellite listens only from a pass's start, since before a restart it may have sent pieces in that pass."""
         core, left = self._context.core, self._left_of(contact)
+        may_listen = self._world.is_station(contact.peer) and self._started_s < contact.start_s
         if left and core.would_point(added_in, contact):
             may_hail = added_in > FIRST_VERSION and self._fleet.is_station(self._name)
             self.point(left, Role.HAILS if may_hail else None)
-        elif left and self._started_s < contact.start_s and core.would_answer(contact):
+        elif left and may_listen and core.would_point(FIRST_VERSION, contact):
             self.point(left, Role.LISTENS)
 
     def _ends(self, contact: Contact) -> tuple[str, str]:
         """Return the contact's two nodes in the fleet's order, which has the satellite of a pass first."""
-        is_first = self._fleet.index[self._name] < self._fleet.index[contact.peer]
+        is_first = self._fleet.index[self._name] < self._fleet.index.get(contact.peer, math.inf)
         return (self._name, contact.peer) if is_first else (contact.peer, self._name)
 
     def _open(self, link: Link) -> None:
@@ -327,7 +334,8 @@ class Radio:
         assert isinstance(event, Greeted)
         del self._callers[connection]
         peer = unquote(event.node_id.removeprefix("dtn://").removesuffix("/"))
-        is_member = peer in self._fleet.index and not self._fleet.has_retired(peer, self._clock.now())
+        has_joined = peer in self._fleet.index or self._world.is_station(peer)
+        is_member = has_joined and not self._fleet.has_retired(peer, self._clock.now())
         if not is_member or event.node_id != node_id(peer):
             self._context.reject(
                 connection, None, Untrusted(f"SESS_INIT: {event.node_id[:80]!r} is not in the fleet")

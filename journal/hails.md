@@ -26,6 +26,12 @@ My first version let ground control plan on a satellite's contacts as soon as it
 
 The check holds a hail to the rules of any pass, spares it only the need for earlier word, and rejects job data in it. It also rejects a hail in a denied pass, once the station has had time without faults to hear of the denial.
 
+## A station that the satellite has not heard of
+
+At first a satellite answered only the stations in its own roster. One that saw only stations which had joined later was then out of reach for good: after a lost disk, and with no fault at all after one change that replaced its only station. To keep the old station until all have heard would mend only the second case.
+
+The roster was never what made a hail safe. A caller proves its name by the fleet's authority, or on loopback by the fleet's key. The radio answers only if the world has a pass with that station now, a hail carries no pieces, and a telecommand is obeyed only for a control site's signature. So `would_answer` is gone, and the drivers state which contacts are passes. The real radio needed the station's address, number and place in the roster, none of which an end that only listens has any use for. It writes `dtn://NAME/` for a peer whose `ipn:` number it lacks.
+
 ## What was deleted
 
 `ground/sequencer/manoeuvres.py`, the watch on moves, and the revival of passes in mending. Stored versions still open, since the codec keeps fields that it does not know. `may_wait` stays in the API for its other meaning, which is that a manoeuvre before the start keeps its time.
@@ -43,5 +49,3 @@ I had assumed that mending always finds a moved satellite some passes. It adds t
 | 180° | 0, 0, 0, 0 |
 
 Such a satellite lacks passes and not word, so it was as much out of reach when its move waited. A fix must take time from other satellites' published passes, and the contract has no cause for the jobs that had booked those. `tests/known_issues/test_passes.py` has the case.
-
-A satellite answers only stations that it knows, so an erased one answers none that has joined since it did.

@@ -11,6 +11,7 @@ from overfly.orbits.ephemeris import Orbit
 from tests.new_orbits import Shift
 from tests.simulation.stage import Stage, chain, job
 from tests.simulation.test_booked_passes import run_to
+from tests.simulation.test_joining_and_leaving import LIMA
 from tests.simulation.test_outages import answer, service, take_out
 from tests.simulation.test_passes import _without_crosslinks  # noqa: F401
 from tests.simulation.test_schedules import denial
@@ -82,6 +83,40 @@ def test_a_satellite_that_has_missed_word_of_a_move_hears_in_its_next_pass(
     run_to(stage, next_pass(stage).end_s)
     stage.keeps_every_promise()
     assert recorded_hails(tmp_path) == [(its.peer, its.start_s)]
+
+
+@pytest.fixture
+def _over_the_equator(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Of the first stations, these satellites see only Singapore."""
+    shape = ALL_SHAPES["no-crosslinks"]._replace(planes=1, stations=5, inclination_deg=0.1)
+    monkeypatch.setitem(ALL_SHAPES, "equatorial", shape)
+
+
+@pytest.mark.usefixtures("_over_the_equator", "control_bundles")
+def test_an_erased_satellite_answers_a_station_that_has_joined(tmp_path: Path) -> None:
+    shifts = [Shift(100, 100, {}, station=LIMA), Shift(200, 4 * HOUR_S, {}, leaving=["singapore"])]
+    stage = Stage(tmp_path, chain(lat=0), shape="equatorial", shifts=shifts)
+    run_to(stage, 5 * HOUR_S)
+    assert stage.world.machines["7"].core.fleet.is_station("lima")
+    stage.strike("dropout", "7", for_s=60)
+    its = next(c for c in stage.world.contacts.of("7", stage.now_s, 24 * HOUR_S) if c.peer == "lima")
+    run_to(stage, its.end_s)
+    assert [e["version"] for e in stage.all("fleet_heard", node="7") if e["t"] > its.start_s] == [2, 3]
+    assert "7" not in stage.ground_control.state.behind
+    stage.keeps_every_promise()
+    assert recorded_hails(tmp_path)[-1] == ("lima", its.start_s)
+
+
+@pytest.mark.usefixtures("_over_the_equator", "control_bundles")
+def test_a_satellite_hears_from_the_station_that_has_replaced_its_only_one(tmp_path: Path) -> None:
+    swap = Shift(100, 200, {}, leaving=["singapore"], station=LIMA)
+    stage = Stage(tmp_path, chain(lat=0), shape="equatorial", shifts=[swap])
+    run_to(stage, 300)
+    assert not stage.all("fleet_heard", node="7")
+    assert_hears_in(stage, its := next_pass(stage))
+    run_to(stage, next_pass(stage).end_s)
+    stage.keeps_every_promise()
+    assert recorded_hails(tmp_path) == [("lima", its.start_s)]
 
 
 def test_no_job_is_planned_on_the_rest_of_a_hail(tmp_path: Path) -> None:

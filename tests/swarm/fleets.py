@@ -37,6 +37,7 @@ class Shape(NamedTuple):
     """More lines for the `[satellite]` table."""
     tables: str = ""
     """More tables."""
+    inclination_deg: float = 65.0
 
     def text(self) -> str:
         antennas = (
@@ -61,7 +62,7 @@ station = [
 [[shell]]
 name = "s"
 altitude_km = 1600
-inclination_deg = 65.0
+inclination_deg = {self.inclination_deg}
 satellites = {self.satellites}
 planes = {self.planes}
 phasing = {min(1, self.planes - 1)}

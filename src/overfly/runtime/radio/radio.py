@@ -334,8 +334,9 @@ class Radio:
         assert isinstance(event, Greeted)
         del self._callers[connection]
         peer = unquote(event.node_id.removeprefix("dtn://").removesuffix("/"))
-        has_joined = peer in self._fleet.index or self._world.is_station(peer)
-        is_member = has_joined and not self._fleet.has_retired(peer, self._clock.now())
+        is_new_station = peer not in self._fleet.index and self._world.is_station(peer)
+        fleet = self._world if is_new_station else self._fleet
+        is_member = peer in fleet.index and not fleet.has_retired(peer, self._clock.now())
         if not is_member or event.node_id != node_id(peer):
             self._context.reject(
                 connection, None, Untrusted(f"SESS_INIT: {event.node_id[:80]!r} is not in the fleet")

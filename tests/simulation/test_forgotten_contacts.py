@@ -30,6 +30,8 @@ def test_a_fault_before_a_job_hit_it_only_if_it_booked_a_forgotten_pass(tmp_path
         for e in trial.events
         if (e["node"], e.get("kind")) == ("lima", "missed_contact")
     }
+    # A forgotten pass that becomes a hail is lost all the same for job data.
+    missed |= {(e["peer"], e["node"], e["start_s"]) for e in trial.events if e["event"] == "hailed"}
     plans = (e for e in trial.events if e["event"] == "booked")
     harmed = {plan["job"] for plan in plans if missed.intersection(map(tuple, plan["passes"]))}
     audit = Audit(read_record(tmp_path / "record"))

@@ -162,7 +162,7 @@ class Bench:
         where = self.addresses | (addresses or {})
         core.radio = Radio(
             known,
-            FLEET,
+            lambda: FLEET,
             name,
             self.windows,
             self.clock,

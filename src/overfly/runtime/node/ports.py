@@ -86,7 +86,7 @@ class ProcessHost:
             contacts.almanac, NoticeFile(folders.contacts / COMMITTED, fleet), deployment.changes
         )
         self.true_orbits = self._world.almanac
-        true_fleet = self.true_orbits.living(fleet)
+        true_fleet = partial(self.true_orbits.roster, fleet)
         self.link_faults = LinkFaults(folders.link_faults, fleet, true_fleet)
         hardware = self.true_orbits.roster(fleet, self.clock.now()).capabilities.get(name)
         try:

@@ -8,7 +8,7 @@ import fcntl
 import mmap
 import os
 import socket
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from pathlib import Path
 
@@ -22,13 +22,13 @@ _ARMED, _STRUCK = 1, 2
 
 
 class LinkFaults:
-    def __init__(self, path: Path, fleet: Fleet, world: Fleet | None = None) -> None:
+    def __init__(self, path: Path, fleet: Fleet, world: Callable[[], Fleet] | None = None) -> None:
         """Open the file, or create it with every flag clear. `world` may have nodes that `fleet` has not heard of."""
-        self._path, self._fleet, self._world = path, fleet, world or fleet
+        self._path, self._fleet, self._world = path, fleet, world
         self._map()
 
     def _map(self) -> None:
-        self._numbers = self._world.numbers | self._fleet.numbers
+        self._numbers = (self._world().numbers if self._world else {}) | self._fleet.numbers
         size = len(self._numbers) * _FLAGS * _FLAG_BYTES
         with self._path.open("a+b") as file:
             make_room(file, size)

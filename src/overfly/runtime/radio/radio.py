@@ -61,7 +61,7 @@ class Radio:
     def __init__(
         self,
         fleet: Fleet,
-        world: Fleet,
+        world: Callable[[], Fleet],
         name: str,
         contacts: Contacts,
         clock: NodeClock,
@@ -75,7 +75,7 @@ class Radio:
     ) -> None:
         """Prepare a radio. Its contacts use TLS, unless there is a `loopback_key` to authenticate them with.
 
-        `fleet` has the nodes of which this one has heard, and `world` has all those that `contacts` may name.
+        `fleet` has the nodes of which this one has heard, and `world` returns all those that `contacts` may name.
         """
         self._world = world
         self._identity, self._loopback_key, self._variation = identity, loopback_key, variation
@@ -280,7 +280,7 @@ class Radio:
     def _point_if_heard(self, contact: Contact, added_in: int) -> None:
         """A satellite listens only from a pass's start, since before a restart it may have sent pieces in that pass."""
         core, left = self._context.core, self._left_of(contact)
-        may_listen = self._world.is_station(contact.peer) and self._started_s < contact.start_s
+        may_listen = self._world().is_station(contact.peer) and self._started_s < contact.start_s
         if left and core.would_point(added_in, contact):
             may_hail = added_in > FIRST_VERSION and self._fleet.is_station(self._name)
             self.point(left, Role.HAILS if may_hail else None)
@@ -334,8 +334,8 @@ class Radio:
         assert isinstance(event, Greeted)
         del self._callers[connection]
         peer = unquote(event.node_id.removeprefix("dtn://").removesuffix("/"))
-        is_new_station = peer not in self._fleet.index and self._world.is_station(peer)
-        fleet = self._world if is_new_station else self._fleet
+        is_new_station = peer not in self._fleet.index and self._world().is_station(peer)
+        fleet = self._world() if is_new_station else self._fleet
         is_member = peer in fleet.index and not fleet.has_retired(peer, self._clock.now())
         if not is_member or event.node_id != node_id(peer):
             self._context.reject(

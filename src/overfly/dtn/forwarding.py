@@ -55,7 +55,9 @@ class Forwarder:
     def forward(self, bundle: ControlBundle) -> None:
         if route := self._by_hail(bundle.destination):
             self._host.transmit(route[0].to, replace(bundle, route=route))
-        elif bundle.route and self._links.can_take_now(bundle.route[0]):
+        elif bundle.route and (
+            bundle.route[0].to in self._links.up or bundle.route[0].to in self._links.hails
+        ):
             self._host.transmit(bundle.route[0].to, bundle)
         elif not bundle.route or self._links.is_gone(bundle.route[0]):
             self._reroute(bundle)

@@ -58,3 +58,26 @@ In a sketch, moving etcd's leader to Overfly's gave 1.73 s, a shard beside the s
 
 `python -m benchmarks crowd` sends a multiple of the rate that the small fleet bears. With seven cores its clients have one, and once tries time out their handshakes starve them: their timers were 2.8 s late at p99, and the run did not count.
 Give it fourteen cores or more.
+
+## The stage's figures before the redesign
+
+Three runs of each commit, in turn, on a quiet machine of 32 cores. `d2bcf604` behaves as release 0.3.0 does, and `517e0df2` has [credits](credits.md).
+
+Three times Kestrel at speed 30, with a handicap of 3.33 from minute 32, a tenth of the satellites off in minutes 37 to 57, and the leader killed in minute 42:
+
+    python -m benchmarks stage out/failure --times 3 --speeds 0:30 --minutes 85 --planners 10 --partitions 4 \
+        --handicap 3.33 --handicap-from 32 --power-cut 37 57 --kill-leader 42
+
+| | `d2bcf604` | `517e0df2` |
+|---|---|---|
+| the sequencer in minutes 25 to 30, ms a job | 26, 30, 29 | 34, 26, 26 |
+| answered in minutes 45 to 85, of 955 | 18, 7, 10 | 3, 45, 12 |
+| no answer after the kill for, s | 23, 45, 34 | 69, 29, 55 |
+
+Credits change nothing here, as expected: housekeeping fills that sequencer, and tries do not. At speed 30 it is behind from the moment that it has its handicap.
+
+The true fleet of ten times, at speeds from 15 to 35, gave 39 and 43 ms a job in minutes 25 to 35, with the sequencer at 0.9 of its core. It kept up with 21 jobs a second, and fell behind at 23 to 25.
+Those are two runs of `517e0df2`. The other four printed nothing, probably because we cut them off after 260 s, so `d2bcf604` has no figure. Beyond the ceiling the sky fell behind too, and the clock stood for up to 41% of the time.
+
+At real distances, in one run of `d2bcf604`'s behaviour on three busy cores: an admission took 3.2 s at the leader's site and 3.5 s at the farthest, at the median. A status took 0.18 to 0.40 s, and up to 0.88 at p99.
+Three batches of 200 had 299 jobs decided and 115 answers of 503 after 120 s. With 470 live jobs, a killed leader made a client wait 6.8, 12.6 and 7.7 s.

@@ -1,3 +1,28 @@
+# Results since release 0.3.0
+
+Each target stands beside what was measured, and misses are bold. [The benchmarks of ground control](one-machine-for-ground-control.md) and [credits](credits.md) have the methods and every run.
+The redesign of ground control has not begun, so its figures are those to beat.
+
+| target | asked | measured |
+|---|---|---|
+| The main job's p95, on real processes | at most 65 min | **65.6** at speed 114, in one whole day beside 14 busy test workers, with 10,963 overruns. 12 refused, none late or failed, and the check held. No quiet day was played. |
+| Scripts of the fixed bugs; of the open ones; other programs' cases | all hold | 67 of 67, with nine files adapted; 4 of 4; 38 of 38 |
+| The fault check's seed 7102 | holds | It held twice. **A third run, on the last code, broke:** a site [lost its only name](bugs/a-new-site-had-only-one-name.md) and would not start. |
+| A large order's dry run | within 25% | 201 min quoted, 204 real. Two simulated orders missed, and one on a lagging host did. |
+| The rate under twice the load | 90% | 102%, and calm after 82 s, in one run. It was 37 to 45%. |
+| The rate under ten times the load | 80% | **It still collapses,** on TLS handshakes. |
+| Extra plans for a slow tenth of Kestrel | 250 | **301**, on one seed. It was 510. |
+| The sequencer's CPU for each job, at ten times | 10 ms | **39 and 43** |
+| Its ceiling | 80 jobs a second | **21 to 25** |
+| Admission after the mass failure, at speed 30 | half of the demand | **0.3 to 5%**, in six runs |
+| An admission at real distances: at the leader's site; at a far one | 0.4 s; 0.7 s | **3.2; 3.5** |
+| A status there, p50; p99 | 0.25 s; 0.5 s | **0.18 to 0.40; 0.88** |
+| Three batches of 200 there | 15 s, with no 503 | **not done in 120 s** |
+| A killed leader's pause there, with 470 jobs | 4 s, with 3,000 | **6.8 to 12.6** |
+| CI | 15 min | **18 min** and more, beside other work. It was 29. |
+| The README; the manual | 900; 20,000 words | 799; **20,900**, of which 1,640 are the known issues |
+| Half the CPU, gigabits, set-up, the day in daylight, previews | | not begun |
+
 # Results of release 0.3.0
 
 The reference day with its churn, by `overfly run --speed 120` at `054b10c0`, which lacks one later fix of one line. It is one run, and `overfly check` passed.

@@ -5,7 +5,7 @@ The redesign of ground control has not begun, so its figures are those to beat.
 
 | target | asked | measured |
 |---|---|---|
-| The main job's p95, on real processes | at most 65 min | **65.6** at speed 114, in one whole day beside 14 busy test workers, with 10,963 overruns. 12 refused, none late or failed, and the check held. No quiet day was played. |
+| The main job's p95, on real processes | at most 65 min | **65.6** at speed 114, in one whole day beside 14 busy test workers, with 10,963 overruns. 12 refused, none late or failed, and the check held. No quiet day was played. Two peak hours on a quiet machine, in turn: 94.4, 92.9 and 94.4 at `a3a915ed`; 92.9, 95.3 and 97.4 now, with the same CPU. |
 | Scripts of the fixed bugs; of the open ones; other programs' cases | all hold | 67 of 67, with nine files adapted; 4 of 4; 38 of 38 |
 | The fault check's seed 7102 | holds | It held twice. **A third run, on the last code, broke:** a site [lost its only name](bugs/a-new-site-had-only-one-name.md) and would not start. |
 | A large order's dry run | within 25% | 201 min quoted, 204 real. Two simulated orders missed, and one on a lagging host did. |
@@ -19,7 +19,7 @@ The redesign of ground control has not begun, so its figures are those to beat.
 | A status there, p50; p99 | 0.25 s; 0.5 s | **0.18 to 0.40; 0.88** |
 | Three batches of 200 there | 15 s, with no 503 | **not done in 120 s** |
 | A killed leader's pause there, with 470 jobs | 4 s, with 3,000 | **6.8 to 12.6** |
-| CI | 15 min | **18 min** and more, beside other work. It was 29. |
+| CI | 15 min | **18 and 27 min,** both beside other work. It was 29. |
 | The README; the manual | 900; 20,000 words | 799; **20,900**, of which 1,640 are the known issues |
 | Half the CPU, gigabits, set-up, the day in daylight, previews | | not begun |
 

@@ -25,9 +25,9 @@ from overfly.audit.check import check
 from overfly.audit.events import Captured
 from overfly.audit.job_log import gather_job_logs
 from overfly.audit.record import read_record
-from overfly.model.fleet_file import copy_fleet, load_fleet
-from overfly.model.job import CAPTURE
-from overfly.model.job_format import DAYLIGHT_DEG
+from overfly.model.fleets.fleet_file import copy_fleet, load_fleet
+from overfly.model.jobs.job import CAPTURE
+from overfly.model.jobs.job_format import DAYLIGHT_DEG
 from overfly.model.policy import CloudPolicy
 from overfly.processes.parallel import side_by_side
 from overfly.runs.summary import nearest_rank

@@ -27,9 +27,9 @@ import uvloop
 from benchmarks.harness import add_fleet, add_seed, print_table
 from benchmarks.process_times import cpu_so_far
 from overfly.client import Client, Principal, Refused
-from overfly.model.batch import BATCHES
-from overfly.model.confirming import WAITED
-from overfly.model.fleet_file import load_fleet
+from overfly.model.calls.batch import BATCHES
+from overfly.model.calls.confirming import WAITED
+from overfly.model.fleets.fleet_file import load_fleet
 from overfly.workloads.generate import make_workload
 from tests.cluster.fleets import events, eventually, overfly
 

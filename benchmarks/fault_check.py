@@ -33,7 +33,7 @@ import psutil
 from benchmarks.fault_verdict import ENDINGS, Exchange, judge
 from benchmarks.harness import add_seed
 from overfly.contacts.plan import ContactPlan
-from overfly.model.fleet_file import load_fleet
+from overfly.model.fleets.fleet_file import load_fleet
 from overfly.runs.events import EventLog, read_event_file
 from overfly.runs.record import WORKLOAD, Record
 from overfly.runtime.host.injector import Injector

@@ -18,8 +18,8 @@ from overfly.audit.check import check
 from overfly.contacts.plan import ContactPlan, Span
 from overfly.ground.records.schema import VERSION
 from overfly.model import codec
-from overfly.model.almanac import FleetVersion
-from overfly.model.fleet_file import load_fleet
+from overfly.model.fleets.almanac import FleetVersion
+from overfly.model.fleets.fleet_file import load_fleet
 from overfly.simulation.run import Simulation, infrequent_gc
 from overfly.workloads.generate import make_workload
 from overfly.workloads.scenario import Scenario

@@ -20,7 +20,7 @@ import httpx
 import numpy as np
 
 from overfly.client import Client
-from overfly.model.principal import Principal
+from overfly.model.calls.principal import Principal
 from tests.cluster.fleets import events, eventually, family, overfly, three_site_fleet
 from tests.cluster.test_hostile_clients import DAYS, SEARCH, SITE, crossing_lines
 

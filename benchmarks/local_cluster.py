@@ -19,8 +19,8 @@ import psutil
 
 from benchmarks.harness import EXAMPLES
 from overfly.client import Client, Principal
-from overfly.model.confirming import WAITED
-from overfly.model.fleet_file import load_fleet
+from overfly.model.calls.confirming import WAITED
+from overfly.model.fleets.fleet_file import load_fleet
 from overfly.runs.events import read_event_file
 from overfly.runtime.cluster.credentials import HostBundle
 from tests.cluster.fleets import eventually

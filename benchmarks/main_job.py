@@ -22,9 +22,9 @@ from benchmarks.process_times import cpu_by_kind
 from overfly.audit.critical_path import PARTS, critical_path, time_spent_s
 from overfly.audit.job_log import JobLog, gather_job_logs
 from overfly.audit.record import read_record
-from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import load_fleet
-from overfly.model.job import CAPTURE
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.jobs.job import CAPTURE
 from overfly.workloads.faults import STRIKES, Fault, read_faults, read_variation, write_faults
 from overfly.workloads.generate import make_churn, make_workload
 from overfly.workloads.workload import Submission, read_workload, write_workload

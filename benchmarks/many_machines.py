@@ -17,7 +17,7 @@ from typing import Any
 
 from benchmarks.harness import add_fleet, add_hours, add_part, add_seed, print_table
 from benchmarks.main_job import slice_faults, slice_workload
-from overfly.model.fleet_file import load_fleet
+from overfly.model.fleets.fleet_file import load_fleet
 from overfly.runs.events import read_events
 from overfly.runtime.cluster.credentials import HostBundle
 from overfly.workloads.faults import write_faults

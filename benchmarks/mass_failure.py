@@ -19,11 +19,11 @@ from unittest import mock
 
 from benchmarks.harness import EXAMPLES, add_hours, add_seed, minutes, print_table
 from benchmarks.scale import KESTREL_JOBS_AN_HOUR
-from overfly.ground.sequencer.planner_queue import PlannerQueue
-from overfly.ground.sequencer.triage import Priority
-from overfly.model.fleet_file import load_fleet
-from overfly.model.job import Job
-from overfly.model.plan import PlanChange, PlanRequest
+from overfly.ground.sequencer.booking.planner_queue import PlannerQueue
+from overfly.ground.sequencer.booking.triage import Priority
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.jobs.job import Job
+from overfly.model.jobs.plan import PlanChange, PlanRequest
 from overfly.runs.events import read_events
 from overfly.runs.record import EVENTS_FOLDER
 from overfly.simulation.replicas import ForkedReplicas, Result

@@ -53,9 +53,9 @@ from overfly.audit.check import check
 from overfly.audit.events import Replanned
 from overfly.audit.job_log import JobLog, gather_job_logs
 from overfly.audit.record import gc_paused, read_record
-from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import load_fleet
-from overfly.model.variation import EXACT, Variation
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.fleets.variation import EXACT, Variation
 from overfly.studies.study import Study
 from overfly.studies.variants import make_variants
 from overfly.workloads.faults import Fault, read_faults, read_variation, write_faults

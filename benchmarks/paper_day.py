@@ -13,11 +13,11 @@ import numpy as np
 
 from benchmarks.harness import add_fleet, add_hours, minutes, print_table
 from overfly.contacts.plan import ContactPlan
-from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import load_fleet
-from overfly.model.job import CAPTURE, Job
-from overfly.model.plan import Plan
-from overfly.model.refusals import Refusal
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.jobs.job import CAPTURE, Job
+from overfly.model.jobs.plan import Plan
+from overfly.model.jobs.refusals import Refusal
 from overfly.planning.diagnosis import Breakdown, breakdown
 from overfly.planning.warm_up import warm_up
 from overfly.studies.paper import Outcome, plan_workload

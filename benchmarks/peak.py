@@ -7,8 +7,8 @@ from typing import NamedTuple
 from benchmarks.harness import EXAMPLES, ROOT, add_seed
 from benchmarks.main_job import slice_faults, slice_workload
 from overfly.contacts.plan import ContactPlan
-from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import load_fleet
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.fleet_file import load_fleet
 from overfly.runtime.shipping.stock import published_plan
 from overfly.workloads.faults import Fault, write_faults
 from overfly.workloads.generate import make_churn, make_workload

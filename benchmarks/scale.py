@@ -22,7 +22,7 @@ from pathlib import Path
 from typing import Any
 
 from benchmarks.harness import EXAMPLES, add_hours, add_part, add_seed, minutes, print_table
-from overfly.model.fleet_file import load_fleet
+from overfly.model.fleets.fleet_file import load_fleet
 from overfly.processes.usage import Usage
 from overfly.runs.events import read_events
 from overfly.runs.record import EVENTS_FOLDER, WORKLOAD

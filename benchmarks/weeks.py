@@ -19,9 +19,9 @@ from benchmarks.harness import add_fleet, add_seed, print_table
 from overfly.audit.check import check
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.records.schema import EXPIRY, encode
-from overfly.model.expiry import ExpiryPolicy
-from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import load_fleet
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.jobs.expiry import ExpiryPolicy
 from overfly.model.ports import PIECES, PRODUCTS
 from overfly.runs.analysts import Analysts
 from overfly.runs.calls import Caller

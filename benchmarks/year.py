@@ -27,8 +27,8 @@ from overfly.ground.records.archive import ArchivedJob, Segment, append_segment
 from overfly.ground.records.archiver import SEGMENT_JOBS
 from overfly.ground.records.carrying_over import bare_history
 from overfly.ground.records.schema import HEAD, Head, digest_key, encode, pack
-from overfly.model.fleet_file import load_fleet
-from overfly.model.job import Delivery, JobRecord
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.jobs.job import Delivery, JobRecord
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, write_first_copy
 from overfly.runtime.launch.up import prepare_restored
 from overfly.runtime.node.disk import SqliteDisk

@@ -24,17 +24,19 @@ from msgspec import inspect as types
 from prometheus_client.parser import text_string_to_metric_families
 from starlette.types import ASGIApp
 
-from overfly.api import desk, latency
+from overfly.api import desk
 from overfly.api.app import make_api
-from overfly.api.backups import backup_routes
 from overfly.api.description import MEANINGS
-from overfly.api.metrics import Metrics
-from overfly.api.operators import operator_routes
+from overfly.api.monitoring import latency
+from overfly.api.monitoring.metrics import Metrics
+from overfly.api.operations.backups import backup_routes
+from overfly.api.operations.routes import operator_routes
 from overfly.audit.events import Event
 from overfly.contacts.plan import ContactPlan
 from overfly.desk.app import make_app
-from overfly.model import fleet_file, job_format
-from overfly.model.latency import Latency, LatencyReport, Split
+from overfly.model.fleets import fleet_file
+from overfly.model.jobs import job_format
+from overfly.model.operations.latency import Latency, LatencyReport, Split
 from overfly.model.policy import Policy
 from overfly.studies.study import Study
 

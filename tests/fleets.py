@@ -7,8 +7,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
-from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import load_fleet, parse_fleet
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.fleet_file import load_fleet, parse_fleet
 
 EXAMPLES = Path(__file__).parent.parent / "examples"
 KESTREL = EXAMPLES / "kestrel.toml"

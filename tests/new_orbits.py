@@ -10,9 +10,9 @@ from typing import NamedTuple
 import tomli_w
 from msgspec.structs import replace
 
-from overfly.model.element_file import omm_json
-from overfly.model.fleet import Elements
-from overfly.model.fleet_file import parse_fleet
+from overfly.model.fleets.element_file import omm_json
+from overfly.model.fleets.fleet import Elements
+from overfly.model.fleets.fleet_file import parse_fleet
 from overfly.workloads.lines import write_timed
 
 KILOMETRE_S = 0.14

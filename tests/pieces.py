@@ -1,8 +1,8 @@
 """Pieces for tests that hand a node job data which no step has made."""
 
 from overfly.dtn.proofs import Maker, Warrantor
-from overfly.model.bundles import Piece
-from overfly.model.plan import Output
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.bundles import Piece
 
 WARRANTOR = Warrantor(b"", None)
 """Ground control's keys in a simulation."""

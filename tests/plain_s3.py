@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from overfly.model.product_store import ProductStoreSettings
+from overfly.model.fleets.product_store import ProductStoreSettings
 from overfly.model.timeouts import PATIENCE_WALL_S
 
 

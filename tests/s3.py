@@ -16,7 +16,7 @@ from obstore.exceptions import BaseError
 from obstore.store import S3Store
 
 from overfly.ground.products.tenancy import MARK
-from overfly.model.product_store import ProductStoreSettings
+from overfly.model.fleets.product_store import ProductStoreSettings
 from overfly.runtime.node.object_store import _client
 from tests.cluster.fleets import eventually
 

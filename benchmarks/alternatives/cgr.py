@@ -22,8 +22,8 @@ from numpy.typing import NDArray
 from benchmarks.alternatives.network import MAX_LATENCY_S, Network, Result, searcher
 from benchmarks.alternatives.placement import Placement
 from benchmarks.alternatives.tasking import Request
-from overfly.model.fleet import Fleet
-from overfly.model.job_format import duration_s, output_sizes_mb
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job_format import duration_s, output_sizes_mb
 from overfly.orbits.kernel import Floats
 
 HOP_COST_S = 400

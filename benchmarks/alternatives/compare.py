@@ -21,9 +21,9 @@ from overfly.audit.job_log import gather_job_logs
 from overfly.audit.record import read_record
 from overfly.contacts.plan import ContactPlan
 from overfly.model.errors import InputError
-from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import load_fleet
-from overfly.model.job_format import parse_job
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.jobs.job_format import parse_job
 from overfly.workloads.workload import Submission, read_workload
 
 DESIGNS = ("cgr", "cgr-planned", "raw", "raw-refusing")

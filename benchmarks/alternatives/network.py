@@ -13,7 +13,7 @@ import numpy as np
 from numba import njit
 
 from overfly.contacts.plan import ContactPlan
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.orbits.kernel import Floats, Ints
 
 MAX_LATENCY_S = 24 * 3600

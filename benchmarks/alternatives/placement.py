@@ -12,9 +12,9 @@ from typing import NamedTuple
 import numpy as np
 
 from benchmarks.alternatives.tasking import Calendar, Request, Tasking, first_free
-from overfly.model.fleet import Fleet
-from overfly.model.job import DOWNLINK
-from overfly.model.job_format import duration_s, output_sizes_mb
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job import DOWNLINK
+from overfly.model.jobs.job_format import duration_s, output_sizes_mb
 from overfly.orbits.kernel import Floats, Ints
 
 SPLIT_S = 4800

@@ -10,9 +10,9 @@ import heapq
 from benchmarks.alternatives.placement import Placement
 from benchmarks.alternatives.tasking import Request
 from overfly.contacts.plan import ContactPlan
-from overfly.model.fleet import Fleet
-from overfly.model.plan import PlanRequest, Reservations
-from overfly.model.refusals import Refusal
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.plan import PlanRequest, Reservations
+from overfly.model.jobs.refusals import Refusal
 from overfly.planning.planner import Planner
 
 HOP_COST_S = 180

@@ -14,7 +14,7 @@ from numba import njit
 
 from benchmarks.alternatives.network import MAX_LATENCY_S, Network, Result, searcher
 from benchmarks.alternatives.tasking import Opportunities, Request, Tasking
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.orbits.kernel import Floats, Ints
 
 HOP_COST_S = 60

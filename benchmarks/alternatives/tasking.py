@@ -10,8 +10,8 @@ from numpy.typing import NDArray
 
 from overfly.contacts.plan import ContactPlan
 from overfly.contacts.routes import Router
-from overfly.model.fleet import Fleet
-from overfly.model.job import CAPTURE, Job, Step
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job import CAPTURE, Job, Step
 from overfly.orbits.kernel import Floats, Ints
 from overfly.orbits.sky import Sky
 

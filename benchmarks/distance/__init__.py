@@ -20,7 +20,7 @@ import uvloop
 from benchmarks.distance.network import lay_out
 from benchmarks.harness import print_table
 from benchmarks.local_cluster import FLEET, HOSTS, Access, Analysts, LocalCluster, local_cluster
-from overfly.model.batch import BATCHES
+from overfly.model.calls.batch import BATCHES
 from overfly.model.errors import InputError
 from overfly.runtime.launch.local import raise_file_limit
 

@@ -23,11 +23,11 @@ from overfly.ground.network.tickets import IsWaiting
 from overfly.imaging.feature_collection import write_collection
 from overfly.imaging.quicklook import quicklook
 from overfly.imaging.raster import Detections, Shot
+from overfly.model.calls.principal import FIRST_OPERATOR, Principal
 from overfly.model.errors import NotFound
 from overfly.model.future import Future, spawn
-from overfly.model.history import JobHistory
-from overfly.model.job import Answer, JobRecord
-from overfly.model.principal import FIRST_OPERATOR, Principal
+from overfly.model.jobs.history import JobHistory
+from overfly.model.jobs.job import Answer, JobRecord
 from overfly.runs.calls import Call
 from overfly.runtime.launch.clients import HttpTransport
 from overfly.runtime.layout import LOOPBACK
@@ -58,11 +58,11 @@ class EchoService:
 @pytest.fixture(autouse=True)
 def on_any_machine(monkeypatch: pytest.MonkeyPatch) -> None:
     """A request that lies unread because the test's machine is busy does not count as given up."""
-    monkeypatch.setattr("overfly.api.waiting.CLIENT_LISTENS_WALL_S", 3600)
+    monkeypatch.setattr("overfly.api.guards.waiting.CLIENT_LISTENS_WALL_S", 3600)
     monkeypatch.setattr("overfly.api.relay.LEADER_WALL_S", 3600)
-    monkeypatch.setattr("overfly.api.waiting.QUIET_WALL_S", 3600)
-    monkeypatch.setattr("overfly.api.waiting.WORD_WALL_S", 3600)
-    monkeypatch.setattr("overfly.api.confirmations.WORD_WALL_S", 3600)
+    monkeypatch.setattr("overfly.api.guards.waiting.QUIET_WALL_S", 3600)
+    monkeypatch.setattr("overfly.api.guards.waiting.WORD_WALL_S", 3600)
+    monkeypatch.setattr("overfly.api.guards.confirmations.WORD_WALL_S", 3600)
 
 
 def with_api(
@@ -317,7 +317,7 @@ def is_waited_for_after(monkeypatch: pytest.MonkeyPatch, *limits: str) -> bool:
 def test_a_change_that_is_held_up_just_after_it_was_read_counts_as_given_up(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    assert not is_waited_for_after(monkeypatch, "overfly.api.waiting.QUIET_WALL_S")
+    assert not is_waited_for_after(monkeypatch, "overfly.api.guards.waiting.QUIET_WALL_S")
 
 
 def test_a_plain_client_whose_proxy_keeps_its_connection_open_counts_as_waiting(
@@ -326,12 +326,12 @@ def test_a_plain_client_whose_proxy_keeps_its_connection_open_counts_as_waiting(
     """This is a stated limit, since no server can tell it from a client that waits."""
     # A slow machine must not reach either limit by itself.
     for limit in ("CLIENT_LISTENS_WALL_S", "QUIET_WALL_S"):
-        monkeypatch.setattr(f"overfly.api.waiting.{limit}", 3600)
-    assert is_waited_for_after(monkeypatch, "overfly.api.waiting.CLIENT_LISTENS_WALL_S")
+        monkeypatch.setattr(f"overfly.api.guards.waiting.{limit}", 3600)
+    assert is_waited_for_after(monkeypatch, "overfly.api.guards.waiting.CLIENT_LISTENS_WALL_S")
 
 
 def test_a_change_that_lay_unread_goes_no_further(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("overfly.api.waiting.CLIENT_LISTENS_WALL_S", -1)
+    monkeypatch.setattr("overfly.api.guards.waiting.CLIENT_LISTENS_WALL_S", -1)
 
     async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
         async with session.delete(f"{url}/v1/jobs/k") as response:

@@ -9,14 +9,14 @@ import httpx
 import pytest
 from fastapi import FastAPI
 
-from overfly.api.access import OPERATORS_ONLY
-from overfly.api.backups import _snapshot, backup_routes
+from overfly.api.guards.access import OPERATORS_ONLY
+from overfly.api.operations.backups import _snapshot, backup_routes
 from overfly.ground.records.schema import PAUSE
 from overfly.model import codec
+from overfly.model.calls.audit_log import Act, records_of
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future, spawn
-from overfly.model.pause import Pause
-from overfly.model.trail import Act, records_of
+from overfly.model.operations.pause import Pause
 from tests.new_orbits import Shift
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_outages import answer

@@ -8,17 +8,17 @@ import aiohttp
 import pytest
 
 from overfly.aio.bridge import awaited
-from overfly.api import pacing, returns
-from overfly.api.tries import GRANT
+from overfly.api.guards import pacing, returns
+from overfly.api.guards.tries import GRANT
 from overfly.client import Client
 from overfly.ground.network.calls import BUSY, UNSURE
 from overfly.ground.network.first_try import ThisTry
 from overfly.ground.network.tickets import IsWaiting
 from overfly.ground.network.turned_away import mark_of
-from overfly.model.confirming import HEADER, WAITED, confirming
+from overfly.model.calls.confirming import HEADER, WAITED, confirming
 from overfly.model.errors import NoAnswer
 from overfly.model.future import Future, spawn
-from overfly.model.job import Answer, Grant
+from overfly.model.jobs.job import Answer, Grant
 from tests.api.test_api import RECORD, EchoService, on_any_machine, with_api  # noqa: F401
 
 

@@ -7,14 +7,14 @@ from collections.abc import AsyncIterator
 import pytest
 from starlette.exceptions import HTTPException
 
-from overfly.api import changes
-from overfly.api.changes import _Batch, _Feed
-from overfly.api.cursors import Cursors
+from overfly.api.jobs import changes
+from overfly.api.jobs.changes import _Batch, _Feed
+from overfly.api.jobs.cursors import Cursors
 from overfly.ground.network.calls import UNSURE
+from overfly.model.calls.listing import Change, Changes
+from overfly.model.calls.principal import FIRST_OPERATOR, Principal
 from overfly.model.future import Future
-from overfly.model.job import Answer, JobRecord
-from overfly.model.listing import Change, Changes
-from overfly.model.principal import FIRST_OPERATOR, Principal
+from overfly.model.jobs.job import Answer, JobRecord
 
 
 class Service:

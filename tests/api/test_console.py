@@ -14,9 +14,9 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import Page, Route, expect
 
-from overfly.model.history import JobHistory
-from overfly.model.incident import Incident, Incidents
-from overfly.model.job import JobRecord
+from overfly.model.jobs.history import JobHistory
+from overfly.model.jobs.job import JobRecord
+from overfly.model.operations.incident import Incident, Incidents
 from tests.cluster.browser import page_at, sign_in
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_archive import at_desk

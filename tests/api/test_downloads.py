@@ -2,7 +2,7 @@ import aiohttp
 import pytest
 from msgspec.structs import replace
 
-from overfly.model.job import Answer, Delivery, JobRecord, Parts
+from overfly.model.jobs.job import Answer, Delivery, JobRecord, Parts
 from tests.api.test_api import RECORD, EchoService, with_api
 
 PRODUCT = bytes(range(100))

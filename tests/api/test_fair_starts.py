@@ -10,9 +10,9 @@ import uvloop
 from starlette.responses import Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from overfly.api.access import ON_TOKEN, guard
+from overfly.api.guards.access import ON_TOKEN, guard
 from overfly.api.relay import answer_relayed, relay_to
-from overfly.model.principal import FIRST_OPERATOR, Principal
+from overfly.model.calls.principal import FIRST_OPERATOR, Principal
 from overfly.security.tokens import Tokens
 from tests.runtime.memory_records import MemoryRecords
 

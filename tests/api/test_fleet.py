@@ -8,9 +8,9 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from fastapi import Response
 
-from overfly.api.fleet import fleet_routes
-from overfly.api.right_clock import BY_LINK, with_right_clock
-from overfly.model.principal import FIRST_OPERATOR
+from overfly.api.guards.right_clock import BY_LINK, with_right_clock
+from overfly.api.operations.fleet import fleet_routes
+from overfly.model.calls.principal import FIRST_OPERATOR
 from tests.simulation.test_clocks import Skewed, stage
 
 __all__ = ["stage"]

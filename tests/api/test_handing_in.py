@@ -11,19 +11,19 @@ from fastapi import Request
 from msgspec.structs import replace
 from starlette.exceptions import HTTPException
 
-from overfly.api.limits import replaying, whole_body
-from overfly.api.orbits import orbit_routes
-from overfly.api.waiting import IS_WAITING
+from overfly.api.guards.limits import replaying, whole_body
+from overfly.api.guards.waiting import IS_WAITING
+from overfly.api.operations.orbits import orbit_routes
 from overfly.client import Client
 from overfly.imaging.named_files import named_files
-from overfly.model.almanac import OrbitsChanged
+from overfly.model.calls.principal import FIRST_OPERATOR
 from overfly.model.errors import InputError
-from overfly.model.file_description import OF_NAMED_FILES, FileDescription
-from overfly.model.fleet_file import load_fleet
+from overfly.model.fleets.almanac import OrbitsChanged
+from overfly.model.fleets.file_description import OF_NAMED_FILES, FileDescription
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.fleets.new_orbits import ORBITS
 from overfly.model.future import Future
-from overfly.model.job import Answer
-from overfly.model.new_orbits import ORBITS
-from overfly.model.principal import FIRST_OPERATOR
+from overfly.model.jobs.job import Answer
 from overfly.workloads.changes import changes_to_play
 from overfly.workloads.lines import write_timed
 from tests.imaging.test_imagery import write_scene

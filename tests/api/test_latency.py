@@ -13,16 +13,16 @@ from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 from starlette.responses import Response
 
-from overfly.api import deliveries
-from overfly.api.deliveries import Deliveries
-from overfly.api.latency import MOST_CUSTOMERS, with_latency
-from overfly.api.right_clock import with_right_clock
+from overfly.api.guards.right_clock import with_right_clock
+from overfly.api.monitoring import deliveries
+from overfly.api.monitoring.deliveries import Deliveries
+from overfly.api.monitoring.latency import MOST_CUSTOMERS, with_latency
 from overfly.ground.records.archive import GIVEN_UP, ArchivedJob, Segment
 from overfly.ground.records.schema import HEAD, JOB, TOMBSTONE, Head, digest_key, encode
-from overfly.model.job import JobRecord
-from overfly.model.latency import CAUSES, PARTS, LatencyReport
+from overfly.model.calls.principal import FIRST_OPERATOR, Principal
+from overfly.model.jobs.job import JobRecord
+from overfly.model.operations.latency import CAUSES, PARTS, LatencyReport
 from overfly.model.ports import Entry
-from overfly.model.principal import FIRST_OPERATOR, Principal
 from overfly.reports.latency import latency_page
 from tests.runtime.memory_records import MemoryRecords
 

@@ -10,9 +10,10 @@ import uvloop
 from starlette.responses import Response, StreamingResponse
 from starlette.types import ASGIApp, Receive, Scope, Send
 
-from overfly.api import haste, limits, make_front, serve, server
-from overfly.api.limits import ALLOWANCES
-from overfly.model.principal import Principal
+from overfly.api import make_front, serve, server
+from overfly.api.guards import haste, limits
+from overfly.api.guards.limits import ALLOWANCES
+from overfly.model.calls.principal import Principal
 from overfly.runtime.layout import LOOPBACK
 from overfly.security.identity import Identity
 from overfly.security.rejections import Rejections

@@ -10,11 +10,11 @@ import pytest
 from msgspec.structs import replace
 from starlette.responses import Response
 
-from overfly.api.links import Grant, path_of
-from overfly.api.right_clock import with_right_clock
-from overfly.model.backup import TokenHash
+from overfly.api.guards.right_clock import with_right_clock
+from overfly.api.products.links import Grant, path_of
+from overfly.model.calls.backup import TokenHash
+from overfly.model.calls.principal import Principal
 from overfly.model.ports import Entry
-from overfly.model.principal import Principal
 from overfly.security import connections
 from overfly.security.token_table import Token
 from overfly.security.tokens import Tokens, initial_records

@@ -13,12 +13,12 @@ from skyfield.api import EarthSatellite, load
 from skyfield.framelib import ICRS, itrs
 from skyfield.sgp4lib import TEME
 
-from overfly.api.orbits import read_orbits
-from overfly.model.almanac import Almanac, FleetVersion
+from overfly.api.operations.orbits import read_orbits
 from overfly.model.errors import InputError
-from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import load_fleet, texts_of
-from overfly.model.new_orbits import NewOrbits
+from overfly.model.fleets.almanac import Almanac, FleetVersion
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.fleet_file import load_fleet, texts_of
+from overfly.model.fleets.new_orbits import NewOrbits
 from overfly.orbits.earth import days_since_j2000
 from overfly.orbits.ephemeris import Propagator
 from overfly.workloads.changes import read_changes

@@ -8,8 +8,8 @@ import httpx
 import pytest
 
 from overfly.client import Client
+from overfly.model.calls.principal import Principal, QuotaChange
 from overfly.model.errors import NoAnswer
-from overfly.model.principal import Principal, QuotaChange
 from tests.api.test_api import EchoService, on_any_machine, with_api
 
 __all__ = ["on_any_machine"]

@@ -11,11 +11,11 @@ import pytest
 from starlette.responses import Response
 from starlette.types import Receive, Scope, Send
 
-from overfly.api.access import token_in
-from overfly.api.sessions import with_sessions
+from overfly.api.guards.access import token_in
+from overfly.api.guards.sessions import with_sessions
 from overfly.client.connection import Connection
+from overfly.model.calls.sessions import RUN, Session, name_of_run
 from overfly.model.errors import InputError, NoAnswer, Unavailable
-from overfly.model.sessions import RUN, Session, name_of_run
 from overfly.runtime.layout import Deployment, Folders, lay_out_locally
 from tests.fleets import small
 

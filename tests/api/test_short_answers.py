@@ -10,12 +10,12 @@ import pytest
 from starlette.responses import StreamingResponse
 from starlette.types import ASGIApp
 
-from overfly.api.batches import Batches
-from overfly.api.links import Grant, path_of
-from overfly.api.waiting import HAS_LEFT
-from overfly.model.batch import BATCHES
+from overfly.api.guards.waiting import HAS_LEFT
+from overfly.api.jobs.batches import Batches
+from overfly.api.products.links import Grant, path_of
+from overfly.model.calls.batch import BATCHES
+from overfly.model.calls.principal import FIRST_OPERATOR
 from overfly.model.errors import Unavailable
-from overfly.model.principal import FIRST_OPERATOR
 from tests.api.test_limits import Site, with_site
 
 

@@ -14,16 +14,16 @@ import httpx
 import pytest
 
 from overfly.aio.bridge import awaited
-from overfly.api.limits import ALLOWANCES, whole_body
-from overfly.api.loss import ACCEPT_LOSS, with_acceptance
-from overfly.api.waiting import IS_WAITING, Line
+from overfly.api.guards.limits import ALLOWANCES, whole_body
+from overfly.api.guards.waiting import IS_WAITING, Line
+from overfly.api.operations.loss import ACCEPT_LOSS, with_acceptance
 from overfly.client import Client
 from overfly.ground.network.tickets import IsWaiting
-from overfly.model.confirming import HEADER, QUESTION, confirming
+from overfly.model.calls.confirming import HEADER, QUESTION, confirming
+from overfly.model.calls.principal import FIRST_OPERATOR, Principal
 from overfly.model.errors import NoAnswer
 from overfly.model.future import Future, spawn
-from overfly.model.job import Answer
-from overfly.model.principal import FIRST_OPERATOR, Principal
+from overfly.model.jobs.job import Answer
 from overfly.runs.calls import Call
 from overfly.runtime.launch.clients import HttpTransport
 from overfly.runtime.layout import LOOPBACK
@@ -79,7 +79,7 @@ def test_a_change_is_given_up_with_an_impatient_client_whose_goodbye_is_lost(
     monkeypatch: pytest.MonkeyPatch, lost: int
 ) -> None:
     if lost & RESET:
-        monkeypatch.setattr("overfly.api.waiting.WORD_WALL_S", 0.2)
+        monkeypatch.setattr("overfly.api.guards.waiting.WORD_WALL_S", 0.2)
 
     async def scenario(service: EchoService, _: aiohttp.ClientSession, url: str) -> None:
         site = HeldUp(service)
@@ -116,7 +116,7 @@ def test_an_acknowledgement_that_comes_while_the_site_counts_is_counted_once(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     """The kernel here acknowledges all bytes in flight just after it has said how many there are."""
-    monkeypatch.setattr("overfly.api.waiting.WORD_WALL_S", 0)
+    monkeypatch.setattr("overfly.api.guards.waiting.WORD_WALL_S", 0)
     sent, acknowledged = [b"ab"], [0]
 
     def acknowledge(data: bytes = b"") -> None:
@@ -128,7 +128,7 @@ def test_an_acknowledgement_that_comes_while_the_site_counts_is_counted_once(
         acknowledge()
         return said
 
-    monkeypatch.setattr("overfly.api.waiting.fcntl", Mock(ioctl=in_flight))
+    monkeypatch.setattr("overfly.api.guards.waiting.fcntl", Mock(ioctl=in_flight))
     monkeypatch.setattr(Line, "has_left", lambda _: False)
     connection = Mock(getsockopt=lambda *_: struct.pack("52xI64xQQ", 0, acknowledged[0], 1))
     line = Line(connection, Mock(write=acknowledge, is_closing=bool), version="1.1", may_take_long=False)
@@ -139,7 +139,7 @@ def test_an_operator_s_change_that_our_client_has_given_up_behind_a_proxy_is_not
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     """It names the latest version, since nothing else has changed. The proxy passes it on after its client has left."""
-    monkeypatch.setattr("overfly.api.confirmations.WORD_WALL_S", 0)
+    monkeypatch.setattr("overfly.api.guards.confirmations.WORD_WALL_S", 0)
     held = list[httpx.Request]()
 
     def proxy(transport: httpx.HTTPTransport, request: httpx.Request) -> httpx.Response:
@@ -168,7 +168,7 @@ def test_a_proxy_that_hides_the_goodbye_does_not_keep_a_try_of_our_own_clients_a
     monkeypatch: pytest.MonkeyPatch, who: str
 ) -> None:
     """The proxy passes the request on only after its client has left, and acknowledges all that the site sends."""
-    monkeypatch.setattr("overfly.api.confirmations.WORD_WALL_S", 0.2)
+    monkeypatch.setattr("overfly.api.guards.confirmations.WORD_WALL_S", 0.2)
 
     def give_up(url: str) -> None:
         with Client([url], "secret", timeout_s=3600, retry_for_s=0) as own, suppress(NoAnswer):
@@ -237,8 +237,8 @@ def test_a_confirmation_is_in_time_though_its_body_is_slow(monkeypatch: pytest.M
             await is_over.wait()
             yield ada[1:]
 
-        monkeypatch.setattr("overfly.api.confirmations.whole_body", read_body)
-        monkeypatch.setattr("overfly.api.confirmations.asyncio", Mock(wraps=asyncio, wait=run_out))
+        monkeypatch.setattr("overfly.api.guards.confirmations.whole_body", read_body)
+        monkeypatch.setattr("overfly.api.guards.confirmations.asyncio", Mock(wraps=asyncio, wait=run_out))
         async with session.post(f"{url}/v1/tokens", data=ada, headers=confirming()) as response:
             confirmed = confirming([response.headers[HEADER]])
         async with session.post(f"{url}/v1/tokens", data=slowly(), headers=confirmed) as response:
@@ -264,8 +264,8 @@ def test_a_change_does_not_wait_for_the_body_of_its_confirmation(monkeypatch: py
             yield b"{"
             await asyncio.Event().wait()
 
-        monkeypatch.setattr("overfly.api.confirmations.whole_body", read_body)
-        monkeypatch.setattr("overfly.api.confirmations.asyncio", Mock(wraps=asyncio, wait=run_out))
+        monkeypatch.setattr("overfly.api.guards.confirmations.whole_body", read_body)
+        monkeypatch.setattr("overfly.api.guards.confirmations.asyncio", Mock(wraps=asyncio, wait=run_out))
         decided = asyncio.create_task(HeldUp(service).ask())
         async with session.delete(f"{url}/v1/jobs/k", data=b"{}", headers=confirming()) as response:
             confirmed = confirming([response.headers[HEADER]])

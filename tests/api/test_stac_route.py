@@ -12,10 +12,10 @@ from fastapi import FastAPI
 from msgspec.structs import replace
 from starlette.types import Receive, Scope, Send
 
-from overfly.api.products import product_routes
-from overfly.model.fleet import Fleet
+from overfly.api.products.items import product_routes
+from overfly.model.calls.principal import FIRST_OPERATOR
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.future import spawn
-from overfly.model.principal import FIRST_OPERATOR
 from tests.new_orbits import Shift
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_archive import at_desk

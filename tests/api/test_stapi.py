@@ -13,16 +13,16 @@ from fastapi import HTTPException
 from msgspec.structs import replace
 from starlette.types import Receive, Scope, Send
 
+from overfly.api.guards.waiting import IS_WAITING
 from overfly.api.replies import segment_of
 from overfly.api.stapi.app import make_stapi
 from overfly.api.stapi.filters import limits_in
-from overfly.api.waiting import IS_WAITING
 from overfly.ground.records.carrying_over import found_again
+from overfly.model.calls.principal import FIRST_OPERATOR, Principal, Quota
 from overfly.model.future import Future
-from overfly.model.history import JobHistory, PlacedStep
 from overfly.model.identity import JobId
-from overfly.model.job import Answer, Delivery, Job, Step
-from overfly.model.principal import FIRST_OPERATOR, Principal, Quota
+from overfly.model.jobs.history import JobHistory, PlacedStep
+from overfly.model.jobs.job import Answer, Delivery, Job, Step
 from overfly.orders.resolution import resolutions_m
 from overfly.simulation import planners
 from tests.simulation.stage import STEP_S, Stage, chain

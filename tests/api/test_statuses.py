@@ -8,11 +8,11 @@ import uvloop
 from msgspec.structs import replace
 from starlette.responses import Response
 
-from overfly.api.statuses import with_statuses
+from overfly.api.jobs.statuses import with_statuses
 from overfly.ground.records.schema import JOB, UNLOGGED, encode
-from overfly.model.job import Delivery, JobRecord
+from overfly.model.calls.principal import FIRST_OPERATOR, Principal
+from overfly.model.jobs.job import Delivery, JobRecord
 from overfly.model.ports import Entry
-from overfly.model.principal import FIRST_OPERATOR, Principal
 from tests.runtime.memory_records import MemoryRecords
 
 RECORD = JobRecord("k", "accepted", "f", "routine", 0, 10800, 3000, owner="ada")

@@ -20,7 +20,7 @@ from overfly.audit.check import check
 from overfly.audit.verdict import Rule, Verdict
 from overfly.imaging.imager import Imager
 from overfly.imaging.raster import Shot
-from overfly.model.fleet_file import parse_fleet
+from overfly.model.fleets.fleet_file import parse_fleet
 
 Line = dict[str, Any]
 

@@ -9,7 +9,7 @@ from sgp4.api import WGS72, Satrec
 from skyfield.api import EarthSatellite, load, wgs84
 
 from overfly.audit.geometry import Orbits, angle_deg, ground_points
-from overfly.model.fleet_file import parse_fleet
+from overfly.model.fleets.fleet_file import parse_fleet
 from tests.audit.records import FLEET
 
 

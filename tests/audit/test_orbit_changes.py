@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from overfly.audit import geometry
 from overfly.audit.verdict import Rule
-from overfly.model.almanac import FleetVersion
-from overfly.model.fleet_file import load_fleet
+from overfly.model.fleets.almanac import FleetVersion
+from overfly.model.fleets.fleet_file import load_fleet
 from tests.audit.records import CAMERA, SPARE, WORKER, Draft, Line
 from tests.audit.test_feasibility import blame, make_late
 

@@ -23,14 +23,14 @@ from overfly.backup.restore import restore_cluster, restore_fleet
 from overfly.backup.take import take_backup
 from overfly.client import Client
 from overfly.ground.records.archive import summaries_in
-from overfly.model.backup import SavedJob, Snapshot, TokenHash
+from overfly.model.calls.audit_log import TOPICS, TrailEntry
+from overfly.model.calls.backup import SavedJob, Snapshot, TokenHash
+from overfly.model.calls.listing import Change
+from overfly.model.calls.principal import Principal
 from overfly.model.errors import InputError, NoAnswer, OverflyError, Refused
-from overfly.model.history import JobHistory
-from overfly.model.job import Delivery, Job, JobRecord, Parts, Step
-from overfly.model.listing import Change
+from overfly.model.jobs.history import JobHistory
+from overfly.model.jobs.job import Delivery, Job, JobRecord, Parts, Step
 from overfly.model.ports import PARTS
-from overfly.model.principal import Principal
-from overfly.model.trail import TOPICS, TrailEntry
 from overfly.runtime.cluster import credentials
 from overfly.runtime.cluster.file import Cluster, Host
 from overfly.runtime.cluster.placement import place

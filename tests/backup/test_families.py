@@ -14,8 +14,9 @@ from overfly.ground.records import schema
 from overfly.ground.records.families import is_declared
 from overfly.ground.records.loss import records_after_loss
 from overfly.ground.records.schema import BACKED_UP, EXPIRY, HEAD, LAST_FILE, STORE_MARK, Head
-from overfly.model import codec, preconditions
-from overfly.model.backup import Snapshot
+from overfly.model import codec
+from overfly.model.calls import preconditions
+from overfly.model.calls.backup import Snapshot
 from overfly.orders.order import StandingOrder
 from overfly.orders.recipes import Terms
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, write_first_copy

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from overfly.backup.folder import Backup, DamagedBackup, product_name
 from overfly.backup.lost_folders import Leftovers
 from overfly.backup.take import take_backup
-from overfly.model.backup import SavedJob, Snapshot
+from overfly.model.calls.backup import SavedJob, Snapshot
 from overfly.model.errors import InputError
 from tests.backup.test_backups import Api, products_in
 from tests.backup.test_removed_products import Removing, fates

@@ -9,7 +9,7 @@ from overfly.backup.lost_folders import Leftovers
 from overfly.backup.restore import restore_fleet
 from overfly.backup.take import take_backup
 from overfly.desk import progress
-from overfly.model.trail import Act, AnyEntry, records_of
+from overfly.model.calls.audit_log import Act, AnyEntry, records_of
 from overfly.orders.order import Order
 from overfly.runtime.etcd import state
 from overfly.runtime.migrations.records import read_copies

@@ -12,12 +12,12 @@ from overfly.ground.fleet.file_record import LastFile, start_on, unstated_change
 from overfly.ground.fleet.version_records import outlook_in, stem_of
 from overfly.ground.records.schema import LAST_FILE
 from overfly.model import codec
-from overfly.model.almanac import Almanac, FleetVersion
-from overfly.model.backup import Snapshot
-from overfly.model.file_description import CHECKSUM, OF_NAMED_FILES, FileDescription
-from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import load_fleet
-from overfly.model.roster import RosterChange
+from overfly.model.calls.backup import Snapshot
+from overfly.model.fleets.almanac import Almanac, FleetVersion
+from overfly.model.fleets.file_description import CHECKSUM, OF_NAMED_FILES, FileDescription
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.fleets.roster import RosterChange
 from overfly.runtime.recorded_fleet import newest_records
 from tests.backup.test_backups import Api
 from tests.fleets import SMALL

@@ -17,12 +17,12 @@ from overfly.ground.products.parts import output_of, products_in
 from overfly.ground.records.archive import record_in
 from overfly.ground.records.schema import HEAD, TOMBSTONE, Head, head_of
 from overfly.model import codec
-from overfly.model.backup import Snapshot
+from overfly.model.calls.backup import Snapshot
+from overfly.model.calls.listing import Change
 from overfly.model.errors import Gone, InputError
-from overfly.model.expiry import Horizon
-from overfly.model.history import JobHistory
-from overfly.model.job import Job, JobRecord, Step
-from overfly.model.listing import Change
+from overfly.model.jobs.expiry import Horizon
+from overfly.model.jobs.history import JobHistory
+from overfly.model.jobs.job import Job, JobRecord, Step
 from overfly.model.ports import UNCLAIMED
 from overfly.runtime.cluster import credentials
 from overfly.runtime.cluster.file import Cluster, Host

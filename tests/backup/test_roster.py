@@ -10,9 +10,9 @@ from overfly.backup.lost_folders import Leftovers
 from overfly.backup.restore import restore_cluster
 from overfly.backup.take import take_backup
 from overfly.model import codec
-from overfly.model.almanac import FleetVersion, basis_of
-from overfly.model.backup import Snapshot
-from overfly.model.roster import RosterChange
+from overfly.model.calls.backup import Snapshot
+from overfly.model.fleets.almanac import FleetVersion, basis_of
+from overfly.model.fleets.roster import RosterChange
 from overfly.runtime.cluster import credentials
 from overfly.runtime.cluster.file import Cluster, Host
 from overfly.runtime.cluster.host import HostOptions, host

@@ -28,11 +28,11 @@ from overfly.ground.records.archive import (
 from overfly.ground.records.carrying_over import entries_of
 from overfly.ground.records.schema import BACKED_UP, HEAD, Head, pack
 from overfly.model import codec
-from overfly.model.bundles import Piece
 from overfly.model.errors import InputError
-from overfly.model.history import JobHistory
-from overfly.model.job import Delivery, Job, JobRecord, Parts
-from overfly.model.plan import Output
+from overfly.model.jobs.history import JobHistory
+from overfly.model.jobs.job import Delivery, Job, JobRecord, Parts
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.bundles import Piece
 from overfly.model.ports import PIECES, SEGMENTS, UNCLAIMED
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, Copy, write_first_copy
 from overfly.runtime.etcd.owner import OWNER, write_owner

@@ -11,8 +11,8 @@ from overfly.backup.lost_folders import Leftovers
 from overfly.backup.restore import restore_cluster, restore_fleet
 from overfly.backup.take import take_backup
 from overfly.model.errors import InputError
-from overfly.model.fleet_file import load_fleet
-from overfly.model.numbering import Numbering
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.fleets.numbering import Numbering
 from overfly.runtime.cluster import credentials
 from overfly.runtime.cluster.file import Cluster, Host
 from overfly.runtime.cluster.placement import place

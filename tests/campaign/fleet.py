@@ -14,7 +14,7 @@ from typing import Any
 
 import psutil
 
-from overfly.model.fleet_file import load_fleet
+from overfly.model.fleets.fleet_file import load_fleet
 from overfly.runtime.host.rotation import files_of, whole_lines
 
 FLEET_FILE = Path(__file__).with_name("fleet.toml")

@@ -16,18 +16,18 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
-from overfly.api.orbits import read_orbits
+from overfly.api.operations.orbits import read_orbits
 from overfly.audit.check import check
 from overfly.cli.app import app
 from overfly.cli.jobs import read_json
 from overfly.client import Client
 from overfly.contacts.plan import ContactPlan
-from overfly.model.almanac import Almanac, FleetVersion
-from overfly.model.endpoints import held_endpoints
+from overfly.model.calls.endpoints import held_endpoints
 from overfly.model.errors import OverflyError
-from overfly.model.fleet_file import copy_fleet, load_fleet
-from overfly.model.job_format import parse_job
-from overfly.model.new_orbits import NewOrbits
+from overfly.model.fleets.almanac import Almanac, FleetVersion
+from overfly.model.fleets.fleet_file import copy_fleet, load_fleet
+from overfly.model.fleets.new_orbits import NewOrbits
+from overfly.model.jobs.job_format import parse_job
 from overfly.orders.recipes import DEFAULT_TERMS, write_job
 from overfly.runtime.cluster.file import check_cluster, read_cluster
 from overfly.simulation.run import simulate

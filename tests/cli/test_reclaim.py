@@ -10,9 +10,9 @@ from typer.testing import CliRunner
 from overfly.cli.app import app
 from overfly.dtn.index import Held
 from overfly.model import codec
-from overfly.model.bundles import Piece
-from overfly.model.messages import EXPIRY_S
-from overfly.model.plan import Output
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.bundles import Piece
+from overfly.model.messaging.messages import EXPIRY_S
 from overfly.model.ports import PIECES, UNCLAIMED
 from overfly.runtime.node.database import DATABASE
 from overfly.runtime.node.disk import LARGE_BYTES, SqliteDisk

@@ -10,7 +10,7 @@ import pytest
 
 from overfly.client import Client
 from overfly.model.errors import NoAnswer
-from overfly.model.job import Delivery, JobRecord
+from overfly.model.jobs.job import Delivery, JobRecord
 
 PRODUCT = b"the product"
 DELIVERY = Delivery("cap", {"cap": 1}, hashlib.sha256(PRODUCT).hexdigest(), 1200)

@@ -22,16 +22,16 @@ from overfly.backup.folder import Backup, write_manifest
 from overfly.backup.later_events import read_logs
 from overfly.backup.lost_folders import find_leftovers
 from overfly.client import Client
+from overfly.model.calls.audit_log import TrailQuery
+from overfly.model.calls.listing import Query
+from overfly.model.calls.principal import Principal
+from overfly.model.calls.sessions import RUN, Session
 from overfly.model.errors import InputError, NotFound, Refused
-from overfly.model.fleet_file import load_fleet
-from overfly.model.history import JobHistory
-from overfly.model.job import JobRecord
-from overfly.model.listing import Query
-from overfly.model.outage import PlannedOutage
-from overfly.model.pause import Pause
-from overfly.model.principal import Principal
-from overfly.model.sessions import RUN, Session
-from overfly.model.trail import TrailQuery
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.jobs.history import JobHistory
+from overfly.model.jobs.job import JobRecord
+from overfly.model.operations.outage import PlannedOutage
+from overfly.model.operations.pause import Pause
 from overfly.runtime.etcd.owner import OWNER, read_owner
 from overfly.workloads.generate import make_workload
 from tests.cluster.fleets import (

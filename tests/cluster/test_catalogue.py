@@ -10,8 +10,8 @@ import shapely
 from pystac_client.stac_api_io import StacApiIO
 from urllib3 import Retry
 
+from overfly.model.calls.principal import Principal, QuotaChange
 from overfly.model.errors import InputError, Refused
-from overfly.model.principal import Principal, QuotaChange
 from tests.cluster.fleets import PATIENCE_WALL_S, eventually, three_site_fleet
 from tests.cluster.test_desk import PORTS, assert_no_bugs, command, connect, kill, terms
 from tests.cluster.test_up import up

@@ -11,7 +11,7 @@ import pytest
 from starlette.types import Receive, Scope, Send
 
 from overfly.aio.rpc import Streams
-from overfly.api.loss import witnessed
+from overfly.api.operations.loss import witnessed
 from overfly.api.replies import as_json
 from overfly.model.errors import Unavailable
 from overfly.model.ports import Entry

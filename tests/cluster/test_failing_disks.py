@@ -11,7 +11,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from overfly.model.fleet_file import load_fleet
+from overfly.model.fleets.fleet_file import load_fleet
 from tests.cluster.fleets import events, eventually, family, survivors, three_site_fleet
 from tests.cluster.test_up import JOB, Up, up
 

@@ -7,7 +7,7 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from overfly.client import Client
-from overfly.model.overview import Overview
+from overfly.model.operations.overview import Overview
 from overfly.runtime.cluster.file import read_cluster
 from overfly.runtime.etcd.copies import RECORDS_FOLDER
 from overfly.workloads.faults import Fault

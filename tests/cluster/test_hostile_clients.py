@@ -20,8 +20,8 @@ import psutil
 import pytest
 
 from overfly.client import Client
+from overfly.model.calls.principal import Principal
 from overfly.model.codec import encode
-from overfly.model.principal import Principal
 from overfly.runtime.launch.local import raise_file_limit
 from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, family, overfly, three_site_fleet
 from tests.fleets import JOB as ANY_LIGHT_JOB

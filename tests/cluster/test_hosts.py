@@ -14,7 +14,7 @@ from overfly.audit.check import check
 from overfly.audit.verdict import render
 from overfly.client import Client
 from overfly.model.errors import InputError, NoAnswer
-from overfly.model.variation import EXACT, Variation
+from overfly.model.fleets.variation import EXACT, Variation
 from overfly.runtime.cluster.credentials import HostBundle
 from overfly.runtime.etcd.lineage import Mark
 from overfly.runtime.etcd.witnesses import SatelliteWitness, Witnesses, marking_key

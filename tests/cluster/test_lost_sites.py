@@ -13,11 +13,11 @@ import pytest
 from overfly.client import Client
 from overfly.ground.records.archive import ArchivedJob, Segment, append_segment, note_era
 from overfly.ground.records.carrying_over import found_again
+from overfly.model.calls.principal import Principal
 from overfly.model.errors import Refused
-from overfly.model.fleet_file import load_fleet
+from overfly.model.fleets.fleet_file import load_fleet
 from overfly.model.identity import JobId
 from overfly.model.ports import PRODUCTS
-from overfly.model.principal import Principal
 from overfly.runtime.etcd.witnesses import Witness
 from overfly.runtime.node.disk import DiskReader, SqliteDisk
 from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, overfly, survivors, three_site_fleet

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from rio_cogeo.cogeo import cog_validate
 
-from overfly.model.plan import Output
+from overfly.model.jobs.plan import Output
 from overfly.runtime.cluster.credentials import HostBundle
 from overfly.workloads.faults import Fault, write_faults
 from overfly.workloads.workload import Submission, write_workload

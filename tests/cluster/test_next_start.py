@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.client import Client
-from overfly.model.element_file import omm_json
-from overfly.model.fleet_file import load_fleet
+from overfly.model.fleets.element_file import omm_json
+from overfly.model.fleets.fleet_file import load_fleet
 from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, three_site_fleet
 from tests.cluster.hosts import command
 from tests.cluster.test_up import refusal, up

@@ -14,13 +14,13 @@ from overfly.backup.lost_folders import Leftovers
 from overfly.backup.restore import restore_fleet
 from overfly.backup.take import take_backup
 from overfly.client import Client
-from overfly.ground.fleet.updates import Outlook
+from overfly.ground.fleet.updates import FleetUpdates
 from overfly.ground.fleet.version_records import first_orbits_entry, writes_for
-from overfly.model.almanac import Almanac, FleetVersion
-from overfly.model.backup import Snapshot
+from overfly.model.calls.backup import Snapshot
+from overfly.model.calls.principal import Principal
 from overfly.model.errors import InputError, OverflyError
-from overfly.model.fleet_file import load_fleet
-from overfly.model.principal import Principal
+from overfly.model.fleets.almanac import Almanac, FleetVersion
+from overfly.model.fleets.fleet_file import load_fleet
 from overfly.workloads.faults import Fault
 from overfly.workloads.workload import Submission, write_workload
 from tests.api.test_orbit_files import oem_with_burns
@@ -163,8 +163,8 @@ def test_a_restore_strands_no_satellite_that_is_far_from_its_first_orbit(
     if has_other_nodes:
         lost = replace(fleet, satellites=fleet.satellites[:-1])
     moved = [replace(one, mean_anomaly_deg=one.mean_anomaly_deg + 180) for one in fleet.satellites[:2]]
-    outlook = Outlook(lost, Almanac([FleetVersion.of(2, 0, 0, moved)]))
-    versions = writes_for(Outlook(lost, Almanac()), outlook)[0] | first_orbits_entry(outlook)
+    outlook = FleetUpdates(lost, Almanac([FleetVersion.of(2, 0, 0, moved)]))
+    versions = writes_for(FleetUpdates(lost, Almanac()), outlook)[0] | first_orbits_entry(outlook)
 
     class Moved(Api):
         def snapshot(self) -> Snapshot:

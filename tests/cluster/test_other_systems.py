@@ -9,8 +9,8 @@ from pathlib import Path
 import pytest
 
 from overfly.client import Client, DeniedPass
+from overfly.model.calls.principal import Principal
 from overfly.model.errors import InputError, OverflyError
-from overfly.model.principal import Principal
 from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, three_site_fleet
 from tests.cluster.test_up import up
 from tests.simulation.stage import chain

@@ -12,7 +12,7 @@ import pytest
 from overfly.audit.check import check
 from overfly.audit.record import read_record
 from overfly.audit.verdict import render
-from overfly.model.variation import EXACT, Variation
+from overfly.model.fleets.variation import EXACT, Variation
 from overfly.workloads.faults import Fault, write_faults
 from overfly.workloads.generate import make_workload
 from overfly.workloads.workload import Submission, write_workload

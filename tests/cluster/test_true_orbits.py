@@ -7,15 +7,18 @@ import pytest
 
 from overfly.client import Client
 from overfly.contacts.plan import ContactPlan
-from overfly.model.almanac import FleetVersion
-from overfly.model.fleet_file import load_fleet
+from overfly.model.fleets.almanac import FleetVersion
+from overfly.model.fleets.fleet_file import load_fleet
 from overfly.runtime.host.rotation import read_meters
 from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, three_site_fleet
 from tests.cluster.test_up import up
 from tests.fleets import small
 from tests.new_orbits import Shift, refresh, write_changing_fleet
 
-NO_WORD = "from overfly.ground.sequencer.herald import Herald\nHerald._call = lambda *_: 0\n"
+NO_WORD = """\
+from overfly.ground.sequencer.fleet_versions.version_sender import VersionSender
+VersionSender._call = lambda *_: 0
+"""
 
 
 def test_radios_keep_the_trimmed_contacts_before_any_word(

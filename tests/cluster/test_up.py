@@ -20,12 +20,12 @@ import psutil
 import pytest
 
 from overfly.client import Client
+from overfly.model.calls.listing import Query
+from overfly.model.calls.principal import Principal
+from overfly.model.calls.sessions import Session
 from overfly.model.errors import NotRunning
-from overfly.model.fleet_file import load_fleet
-from overfly.model.job import UNDER_WAY
-from overfly.model.listing import Query
-from overfly.model.principal import Principal
-from overfly.model.sessions import Session
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.jobs.job import UNDER_WAY
 from overfly.runtime.clock import MissionClock
 from tests.cluster.fleets import (
     PATIENCE_WALL_S,

@@ -18,7 +18,7 @@ from overfly.contacts.encounters import stretches
 from overfly.contacts.plan import ContactPlan
 from overfly.contacts.routes import Router
 from overfly.contacts.tuning import Tuning
-from overfly.model.fleet import Fleet, Ground
+from overfly.model.fleets.fleet import Fleet, Ground
 from tests.fleets import kestrel, kestrel_contacts, small, small_contacts
 from tests.orbits.reference import earth_fixed_km, earth_satellite
 

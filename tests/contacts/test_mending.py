@@ -15,11 +15,11 @@ from overfly.audit.geometry import Orbits
 from overfly.audit.record import Contact
 from overfly.contacts.mending import NOTICE_S, BlockMender
 from overfly.contacts.plan import PUBLISHED_S, ContactPlan
-from overfly.ground.fleet.updates import Outlook, Update
-from overfly.model.almanac import Almanac, FleetVersion
-from overfly.model.fleet import Variant
-from overfly.model.roster import RosterChange
-from overfly.model.timeline import Segment, pack
+from overfly.ground.fleet.updates import FleetUpdates, Update
+from overfly.model.fleets.almanac import Almanac, FleetVersion
+from overfly.model.fleets.fleet import Variant
+from overfly.model.fleets.roster import RosterChange
+from overfly.model.fleets.timeline import Segment, pack
 from tests.swarm.fleets import ALL_SHAPES, contacts_of, fleet_of
 
 FROM_S, SPAN_S = 5003, 8 * 3600
@@ -202,7 +202,7 @@ def test_a_block_is_made_after_hundreds_of_versions_and_no_table_between_is_kept
 
 def test_the_work_for_a_block_does_not_grow_with_the_updates(monkeypatch: pytest.MonkeyPatch) -> None:
     fleet, fills, fill = fleet_of("dense"), [], BlockMender._filled
-    outlook = Outlook(fleet, Almanac())
+    outlook = FleetUpdates(fleet, Almanac())
     for now_s in range(0, 14 * 86_400, 600):
         if outlook.due_s <= now_s:
             outlook = outlook.published(now_s, now_s)

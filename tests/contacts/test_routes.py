@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
 from overfly.contacts.routes import HOP_CHARGE_S, Router
-from overfly.model.almanac import Almanac, FleetVersion
-from overfly.model.fleet import GROUND
+from overfly.model.fleets.almanac import Almanac, FleetVersion
+from overfly.model.fleets.fleet import GROUND
 from tests.fleets import kestrel, kestrel_contacts, small, small_contacts
 
 SATELLITES, STATIONS = small().names[:40], small().names[40:]

@@ -19,7 +19,7 @@ from overfly.ground.records.archive import giving_up
 from overfly.ground.records.schema import HEAD, TAKEN_IN, Head, head_of
 from overfly.model import codec
 from overfly.model.errors import Unavailable
-from overfly.model.job import UNDER_WAY, ErrorBody, Job
+from overfly.model.jobs.job import UNDER_WAY, ErrorBody, Job
 from overfly.orders.areas import Tile
 from overfly.orders.order import Order, StandingOrder
 from overfly.orders.parts import Cut

@@ -8,13 +8,13 @@ import httpx
 import pytest
 from starlette.types import Receive, Scope, Send
 
-from overfly.api.waiting import IS_WAITING
+from overfly.api.guards.waiting import IS_WAITING
 from overfly.desk import progress
 from overfly.desk.app import make_app
 from overfly.desk.books import news_prefix
 from overfly.desk.courier import Trouble
 from overfly.ground.network.tickets import always_waiting
-from overfly.model.principal import Principal
+from overfly.model.calls.principal import Principal
 from overfly.orders.order import Order, StandingOrder
 from overfly.orders.parts import Cut
 from overfly.orders.webhook import Webhook

@@ -9,9 +9,9 @@ from msgspec.structs import replace
 
 from overfly.desk.progress import new_order
 from overfly.desk.rehearsal import Rehearsal
-from overfly.model.job import ErrorBody, Job, Quote
-from overfly.model.principal import Principal
-from overfly.model.rehearsal import Rehearsed
+from overfly.model.calls.principal import Principal
+from overfly.model.jobs.job import ErrorBody, Job, Quote
+from overfly.model.jobs.rehearsal import Rehearsed
 from overfly.orders.order import Order
 from overfly.orders.parts import cut_into_parts
 from overfly.orders.recipes import Terms

@@ -12,7 +12,7 @@ from overfly.desk.catalogue.index import Search
 from overfly.desk.catalogue.keeper import CatalogueKeeper
 from overfly.ground.network.tickets import always_waiting
 from overfly.model.errors import Unavailable
-from overfly.model.job import Delivery
+from overfly.model.jobs.job import Delivery
 from overfly.orders.areas import Tile
 from overfly.orders.recipes import Terms, job_over
 from tests.desk.test_clerk import played

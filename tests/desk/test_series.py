@@ -11,7 +11,7 @@ import rasterio
 
 from overfly.imaging.new_change import LOOKS_TAG, REMOVED_TAG
 from overfly.model import codec
-from overfly.model.principal import Principal
+from overfly.model.calls.principal import Principal
 from overfly.orders.order import Order, StandingOrder
 from overfly.runtime.etcd.state import encode_commit
 from tests.desk.test_clerk import HOUR_S, NO_ROOM, periods, place, place_standing, played

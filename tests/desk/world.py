@@ -19,13 +19,13 @@ from overfly.desk.ground_control import FleetFacts, GroundControl, StationFacts
 from overfly.desk.schedules import first_period
 from overfly.desk.worker import cuts_for
 from overfly.ground.network.tickets import IsWaiting
+from overfly.model.calls.listing import Change, Changes
+from overfly.model.calls.principal import Principal
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
-from overfly.model.history import JobHistory, PlacedStep
-from overfly.model.job import UNDER_WAY, ErrorBody, Job, JobRecord
-from overfly.model.listing import Change, Changes
-from overfly.model.principal import Principal
-from overfly.model.rehearsal import Rehearsed
+from overfly.model.jobs.history import JobHistory, PlacedStep
+from overfly.model.jobs.job import UNDER_WAY, ErrorBody, Job, JobRecord
+from overfly.model.jobs.rehearsal import Rehearsed
 from overfly.orders.order import OrderRequest, Period
 from overfly.orders.parts import Cut
 from overfly.orders.webhook import Webhook

@@ -2,9 +2,18 @@
 
 from datetime import UTC, datetime
 
-from overfly.model.bundles import ControlBundle, DataBundle, Piece, SourceRoute
-from overfly.model.fleet import GROUND, Crosslink, Elements, Fleet, GroundLink, Hardware, Settings, Station
-from overfly.model.plan import Hop, Output
+from overfly.model.fleets.fleet import (
+    GROUND,
+    Crosslink,
+    Elements,
+    Fleet,
+    GroundLink,
+    Hardware,
+    Settings,
+    Station,
+)
+from overfly.model.jobs.plan import Hop, Output
+from overfly.model.messaging.bundles import ControlBundle, DataBundle, Piece, SourceRoute
 
 EPOCH = datetime(2027, 1, 4, tzinfo=UTC)
 A, B, C, STATION = "a-001", "b-002", "c-003", "troll"

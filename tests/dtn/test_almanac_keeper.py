@@ -8,10 +8,10 @@ from msgspec.structs import replace
 
 from overfly.contacts.notices import COMMITTED, RESTORED, Notice, NoticeFile, install_for_other_file
 from overfly.dtn.almanac_keeper import AlmanacKeeper
-from overfly.model.almanac import Almanac, FleetVersion
-from overfly.model.fleet import Fleet
-from overfly.model.messages import NewVersions
-from overfly.model.roster import RosterChange
+from overfly.model.fleets.almanac import Almanac, FleetVersion
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.roster import RosterChange
+from overfly.model.messaging.messages import NewVersions
 from overfly.simulation.disk import MemoryDisk
 from tests.simulation.starts import installed
 from tests.swarm.fleets import fleet_of

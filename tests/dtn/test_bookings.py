@@ -1,8 +1,8 @@
 """When a node points for a booked pass."""
 
 from overfly.dtn.bookings import Bookings
-from overfly.model.contact import Contact
-from overfly.model.plan import BookedPass
+from overfly.model.fleets.contact import Contact
+from overfly.model.jobs.plan import BookedPass
 from overfly.simulation.timeline import Timeline
 from tests.fleets import small
 

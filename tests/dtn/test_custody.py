@@ -11,11 +11,11 @@ from overfly.dtn.custody import Custody
 from overfly.dtn.index import Held
 from overfly.dtn.links import Links
 from overfly.dtn.store import Store
-from overfly.model.bundles import Bundle, CustodySignal, DataBundle, SourceRoute
-from overfly.model.contact import Contact
-from overfly.model.fleet import GROUND
-from overfly.model.messages import Detour
-from overfly.model.plan import Hop, Output, Route
+from overfly.model.fleets.contact import Contact
+from overfly.model.fleets.fleet import GROUND
+from overfly.model.jobs.plan import Hop, Output, Route
+from overfly.model.messaging.bundles import Bundle, CustodySignal, DataBundle, SourceRoute
+from overfly.model.messaging.messages import Detour
 from overfly.runtime.node.ports import store_deadline_s
 from overfly.simulation.disk import MemoryDisk
 from tests.dtn.samples import FLEET, STATION, A, B, C

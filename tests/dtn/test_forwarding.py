@@ -9,10 +9,10 @@ import pytest
 from overfly.dtn.bookings import Bookings
 from overfly.dtn.forwarding import MAX_REROUTES, Forwarder
 from overfly.dtn.links import NEVER_OPENED_S, Links
-from overfly.model.bundles import ControlBundle
-from overfly.model.contact import Contact
-from overfly.model.fleet import GROUND
-from overfly.model.plan import Hop, Route
+from overfly.model.fleets.contact import Contact
+from overfly.model.fleets.fleet import GROUND
+from overfly.model.jobs.plan import Hop, Route
+from overfly.model.messaging.bundles import ControlBundle
 from tests.fleets import small
 
 NOW_S = 2 * NEVER_OPENED_S

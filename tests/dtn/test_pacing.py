@@ -7,8 +7,8 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from overfly.dtn.pacing import Pacer
-from overfly.model.bundles import Bundle, CustodySignal, DataBundle
-from overfly.model.contact import Contact
+from overfly.model.fleets.contact import Contact
+from overfly.model.messaging.bundles import Bundle, CustodySignal, DataBundle
 from tests.dtn.samples import FLEET, STATION, A, B, control_bundle, data_bundle
 
 CONTROL_BYTES_PER_S = 10_000_000

@@ -5,8 +5,8 @@ from msgspec.structs import replace
 
 from overfly.dtn.proofs import Maker, Warrantor, is_genuine, matches_digest
 from overfly.model import codec
-from overfly.model.bundles import Piece
-from overfly.model.plan import Output
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.bundles import Piece
 from tests.pieces import KEYS, WARRANTOR, cut
 
 OUTPUT = Output("a", "ortho", 2)

@@ -18,9 +18,9 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Arrival, Heartbeat, StationReport
 from overfly.ground.term import Term
-from overfly.model.job import Delivery, Job, Step
-from overfly.model.messages import Holding, MissedContact, Report, Run, Telemetry
-from overfly.model.plan import CommandRoute, Hop, Output, Plan, Reservations, Target, Task, Transfer
+from overfly.model.jobs.job import Delivery, Job, Step
+from overfly.model.jobs.plan import CommandRoute, Hop, Output, Plan, Reservations, Target, Task, Transfer
+from overfly.model.messaging.messages import Holding, MissedContact, Report, Run, Telemetry
 from tests.fleets import small
 
 FLEET = replace(small(), settings=replace(small().settings, piece_mb=250))

@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from overfly.ground.sequencer.committer import Committer
+from overfly.ground.sequencer.booking.committer import Committer
 from overfly.ground.term import Term
-from overfly.model.plan import Plan, PlanChange, Reservations
+from overfly.model.jobs.plan import Plan, PlanChange, Reservations
 from overfly.resources.timelines import FLAGS, FULL, SUNK
 from tests.fleets import small, small_contacts
 from tests.ground.one_job import PLAN

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from overfly.ground.sequencer.lead_time import LeadTime
+from overfly.ground.sequencer.booking.lead_time import LeadTime
 from tests.fleets import small
 
 

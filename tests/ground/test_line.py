@@ -10,9 +10,9 @@ from msgspec.structs import replace
 
 from overfly.ground.network import messages as msg
 from overfly.ground.network.border import vetted
-from overfly.ground.network.line import Line
+from overfly.ground.network.line import Backhaul
 from overfly.ground.network.line_queue import Crossing
-from overfly.model.plan import Output
+from overfly.model.jobs.plan import Output
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.machine import Machine
 from overfly.simulation.timeline import Timeline
@@ -29,7 +29,9 @@ class Network:
         self.machines = {
             name: Machine(name, MemoryDisk(), self.timeline, None, **ports) for name in (A, B, C)
         }
-        self.lines = {name: Line(host, small_ground(100), self._tell) for name, host in self.machines.items()}
+        self.lines = {
+            name: Backhaul(host, small_ground(100), self._tell) for name, host in self.machines.items()
+        }
         self._rng = Random(1)
         self.cut_off: set[str] = set()
         self.arrived_s: dict[str, float] = {}

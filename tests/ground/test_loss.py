@@ -22,7 +22,7 @@ from overfly.ground.records.schema import (
 from overfly.model import codec
 from overfly.model.errors import Refused
 from overfly.model.identity import JobId
-from overfly.model.job import Delivery
+from overfly.model.jobs.job import Delivery
 from overfly.model.ports import PRODUCTS
 from overfly.simulation.disk import MemoryDisk
 from tests.fleets import small

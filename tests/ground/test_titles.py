@@ -3,7 +3,7 @@
 from unittest.mock import AsyncMock, Mock
 
 from overfly.ground.service.operators import OperatorService
-from overfly.model.outage import PlannedOutage
+from overfly.model.operations.outage import PlannedOutage
 
 
 def test_a_title_stands_for_its_satellite_unless_two_share_it() -> None:

@@ -5,7 +5,7 @@ from typing import Any
 
 from overfly.imaging.imager import Imager
 from overfly.imaging.raster import Shot
-from overfly.model.fleet import Crosslink, Fleet, GroundLink, Hardware, OpCost, Settings
+from overfly.model.fleets.fleet import Crosslink, Fleet, GroundLink, Hardware, OpCost, Settings
 
 
 def fleet_with(*ops: str, **settings: Any) -> Fleet:

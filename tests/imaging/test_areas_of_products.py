@@ -16,9 +16,9 @@ from overfly.imaging import terrain
 from overfly.imaging.imager import Imager
 from overfly.imaging.product import describe
 from overfly.imaging.raster import Shot, blank
-from overfly.model.fleet import Fleet
-from overfly.model.job_format import job_to_json, output_sizes_mb, parse_job
-from overfly.model.real_sizes import product_bytes
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job_format import job_to_json, output_sizes_mb, parse_job
+from overfly.model.messaging.real_sizes import product_bytes
 from overfly.orders.recipes import TILE_MB, Terms, write_job
 from overfly.orders.resolution import resolutions_m
 from tests.fleets import small

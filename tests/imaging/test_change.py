@@ -21,10 +21,10 @@ from overfly.imaging.product import describe
 from overfly.imaging.raster import Raster, Shot
 from overfly.imaging.vegetation import summed
 from overfly.imaging.windows import centres
-from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import load_fleet
-from overfly.model.job import CAPTURE, Job
-from overfly.model.job_format import job_to_json, output_sizes_mb, parse_job
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.jobs.job import CAPTURE, Job
+from overfly.model.jobs.job_format import job_to_json, output_sizes_mb, parse_job
 from overfly.orders.areas import Tile, tiles_of
 from overfly.orders.recipes import Terms, job_over
 from tests.fleets import EXAMPLES

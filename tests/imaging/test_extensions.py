@@ -26,9 +26,9 @@ from overfly.imaging.quicklook import quicklook
 from overfly.imaging.raster import Shot
 from overfly.imaging.registry import GROUP, find_operation, installed_plug_ins
 from overfly.model.errors import InputError, OverflyError, SceneUnreadable
-from overfly.model.fleet import OpCost
-from overfly.model.job import Delivery, JobRecord
-from overfly.model.job_format import parse_job
+from overfly.model.fleets.fleet import OpCost
+from overfly.model.jobs.job import Delivery, JobRecord
+from overfly.model.jobs.job_format import parse_job
 from overfly.orders.stac import stac_item
 from tests.fleets import EXAMPLES, small
 from tests.imaging.scenes import FARMLAND, IMAGER, capture, fleet_with, step

@@ -8,8 +8,8 @@ import shapely
 from shapely.geometry import shape
 
 from overfly.imaging.footprints import footprint
-from overfly.model.job import Step
-from overfly.model.job_format import job_for_any_fleet
+from overfly.model.jobs.job import Step
+from overfly.model.jobs.job_format import job_for_any_fleet
 from overfly.orders.geojson import bbox_of
 
 POINT = [[3.96, 52]] * 3

@@ -18,10 +18,10 @@ from overfly.imaging.raster import Shot
 from overfly.imaging.scenes.bands import COLOURS
 from overfly.imaging.scenes.scene import Scene
 from overfly.model.errors import InputError, OverflyError, SceneUnreadable
-from overfly.model.file_description import difference
-from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import copy_fleet, load_fleet
-from overfly.model.job_format import job_to_json, parse_job
+from overfly.model.fleets.file_description import difference
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.fleet_file import copy_fleet, load_fleet
+from overfly.model.jobs.job_format import job_to_json, parse_job
 from overfly.orders.recipes import RECIPES, write_job
 from overfly.runs.record import Record
 from overfly.runtime.migrations.descriptions import upgraded_world

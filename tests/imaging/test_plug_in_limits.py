@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from overfly.imaging.imager import Imager, check_ops
 from overfly.imaging.registry import installed_plug_ins
 from overfly.model.errors import InputError, OverflyError
-from overfly.model.fleet import Fleet, OpCost
+from overfly.model.fleets.fleet import Fleet, OpCost
 from tests.cluster.fleets import eventually, survivors
 from tests.imaging.scenes import FARMLAND, capture, fleet_with
 from tests.plug_ins import FAILURES, install

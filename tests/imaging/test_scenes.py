@@ -14,8 +14,8 @@ from overfly.imaging.imager import check_ops
 from overfly.imaging.scenes.bands import COLOURS
 from overfly.imaging.scenes.scene import Scene
 from overfly.model.errors import InputError
-from overfly.model.fleet import Fleet, SceneKeys
-from overfly.model.fleet_file import copy_fleet, load_fleet
+from overfly.model.fleets.fleet import Fleet, SceneKeys
+from overfly.model.fleets.fleet_file import copy_fleet, load_fleet
 from tests.fleets import EXAMPLES
 from tests.imaging.test_imagery import (
     FOREST,

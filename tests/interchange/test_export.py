@@ -13,7 +13,7 @@ from overfly.interchange import hdtn, ion
 from overfly.interchange.arrival import earliest_route
 from overfly.interchange.files import read_schedule
 from overfly.interchange.standing import fleet_schedule
-from overfly.model.fleet_file import load_fleet
+from overfly.model.fleets.fleet_file import load_fleet
 from tests.fleets import SMALL
 
 

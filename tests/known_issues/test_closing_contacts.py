@@ -7,8 +7,8 @@ import pytest
 from overfly.dtn.bookings import Bookings
 from overfly.dtn.forwarding import Forwarder
 from overfly.dtn.links import Links
-from overfly.model.bundles import ControlBundle
-from overfly.model.contact import Contact
+from overfly.model.fleets.contact import Contact
+from overfly.model.messaging.bundles import ControlBundle
 from tests.dtn.test_forwarding import hop
 from tests.fleets import small
 from tests.known_issues.marks import known_issue_with_control, promised

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from overfly.model.variation import Variation
+from overfly.model.fleets.variation import Variation
 from overfly.satellite.battery import Battery
 from tests.known_issues.marks import known_issue_with_control, promised
 from tests.simulation.stage import job

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 from overfly.backup.lost_folders import Leftovers
 from overfly.backup.restore import restore_fleet
 from overfly.model.errors import InputError
-from overfly.model.fleet_file import load_fleet
-from overfly.model.numbering import Numbering
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.fleets.numbering import Numbering
 from tests.backup.test_what_was_given_out import backup_with
 from tests.desk.test_clerk import HOUR_S, add_webhooks, place, played
 from tests.desk.world import World

@@ -21,7 +21,7 @@ def test_repairs_leave_the_room_that_an_admitted_job_needs(
     stage, (lost, holder, stand_in, roomy, last) = delivered(tmp_path)
     size_bytes = used_bytes(stage.world.machines[holder])
     monkeypatch.setattr(
-        "overfly.model.real_sizes._HEADER_BYTES", size_bytes
+        "overfly.model.messaging.real_sizes._HEADER_BYTES", size_bytes
     )  # The estimate is close, as if large.
     disks.leave(stage, 0, holder, last)
     disks.leave(stage, 1.5 * size_bytes, stand_in, roomy)

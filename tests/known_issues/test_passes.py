@@ -6,8 +6,8 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
-from overfly.model.almanac import FleetVersion
-from overfly.model.fleet_file import parse_fleet
+from overfly.model.fleets.almanac import FleetVersion
+from overfly.model.fleets.fleet_file import parse_fleet
 from tests.known_issues.marks import known_issue_with_control, promised
 
 

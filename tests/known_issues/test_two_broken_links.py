@@ -1,7 +1,7 @@
 """Two links of one satellite that break together look like its outage, until its own report comes."""
 
 from overfly.ground.jobs.events import NodeChanged
-from overfly.model.messages import MissedContact
+from overfly.model.messaging.messages import MissedContact
 from tests.ground.jobs.transcript import Transcript
 from tests.ground.one_job import MERGER, OTHER, WITNESS
 from tests.known_issues.marks import known_issue_with_control, promised

@@ -11,8 +11,8 @@ import typer.main
 import yaml
 
 from overfly.cli.app import app
-from overfly.model.fields import convert
-from overfly.model.fleet_file import _FleetFile
+from overfly.model.fleets.fleet_file import _FleetFile
+from overfly.model.inputs.fields import convert
 from tests.fleets import SMALL
 from tests.manual.pages import DOCS, ONLY_PARSED, RUN, WALKS, Block, blocks, walk
 

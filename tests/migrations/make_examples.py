@@ -22,8 +22,8 @@ import msgspec
 import psutil
 
 from overfly.client import Client
-from overfly.model.outage import PlannedOutage
-from overfly.model.principal import Principal
+from overfly.model.calls.principal import Principal
+from overfly.model.operations.outage import PlannedOutage
 from overfly.runtime.node.disk import holds
 
 SPEED = 200

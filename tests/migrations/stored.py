@@ -6,7 +6,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-from overfly.model.fleet_file import load_fleet
+from overfly.model.fleets.fleet_file import load_fleet
 from overfly.runtime.launch.local import deploy_locally
 from overfly.runtime.layout import Folders
 from overfly.runtime.migrations.folders import check_format, take_over

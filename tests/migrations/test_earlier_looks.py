@@ -1,10 +1,10 @@
 """The records of a job that carried earlier looks, as format 7 stored them, still open."""
 
 from overfly.model import codec
-from overfly.model.history import JobHistory
-from overfly.model.job import JobRecord
-from overfly.model.job_format import job_to_json
-from overfly.model.plan import Target
+from overfly.model.jobs.history import JobHistory
+from overfly.model.jobs.job import JobRecord
+from overfly.model.jobs.job_format import job_to_json
+from overfly.model.jobs.plan import Target
 from overfly.orders.recipes import Terms
 
 SIGHT = {

@@ -13,7 +13,7 @@ from overfly.backup.survivors import Survivors
 from overfly.ground.records.archive import GIVEN_UP, UNVOUCHED, segment_in, summaries_in
 from overfly.ground.records.schema import HEAD, Head, digests_in
 from overfly.model import codec
-from overfly.model.fleet_file import load_fleet
+from overfly.model.fleets.fleet_file import load_fleet
 from overfly.runtime.migrations.records import read_copies
 from overfly.runtime.migrations.values import upgraded_records
 from overfly.runtime.node.disk import SqliteDisk

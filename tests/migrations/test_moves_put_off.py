@@ -3,8 +3,8 @@
 from msgspec import to_builtins
 
 from overfly.model import codec
-from overfly.model.almanac import FleetVersion
-from overfly.model.timeline import Segment, pack
+from overfly.model.fleets.almanac import FleetVersion
+from overfly.model.fleets.timeline import Segment, pack
 from tests.fleets import small
 
 

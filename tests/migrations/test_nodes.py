@@ -18,9 +18,9 @@ from overfly.ground.products.parts import label_of, products_in, read_part
 from overfly.ground.records.schema import JOB, LIVE, decode_live, decode_record
 from overfly.model import codec
 from overfly.model.errors import InputError, Unreadable
-from overfly.model.fleet_file import load_fleet
+from overfly.model.fleets.fleet_file import load_fleet
 from overfly.model.inventory import damage_row
-from overfly.model.job import Delivery
+from overfly.model.jobs.job import Delivery
 from overfly.model.ports import DAMAGE, PARTS, PIECES, PRODUCTS, SEGMENTS, GaugeReading
 from overfly.runtime.etcd.checksums import ReadError
 from overfly.runtime.etcd.copies import Copies

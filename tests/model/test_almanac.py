@@ -9,9 +9,9 @@ from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
 from overfly.model import codec
-from overfly.model.almanac import Almanac, FleetVersion
-from overfly.model.messages import NewVersions
-from overfly.model.roster import RosterChange
+from overfly.model.fleets.almanac import Almanac, FleetVersion
+from overfly.model.fleets.roster import RosterChange
+from overfly.model.messaging.messages import NewVersions
 from overfly.simulation.disk import MemoryDisk
 from tests.dtn.test_almanac_keeper import FLEET, start
 

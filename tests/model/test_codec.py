@@ -12,8 +12,8 @@ from msgspec.structs import replace
 
 from overfly.model import codec
 from overfly.model.codec import Extensible, Message, Stamp, UnknownKind
-from overfly.model.decoding import UNDECODABLE
-from overfly.model.plan import Output
+from overfly.model.inputs.decoding import UNDECODABLE
+from overfly.model.jobs.plan import Output
 
 
 class Spot(Extensible, frozen=True, array_like=True, order=True):

@@ -10,9 +10,9 @@ from hypothesis import strategies as st
 from msgspec.structs import astuple
 from sgp4.io import fix_checksum
 
-from overfly.model.decoding import decode_text
-from overfly.model.element_file import parse_elements
 from overfly.model.errors import InputError
+from overfly.model.fleets.element_file import parse_elements
+from overfly.model.inputs.decoding import decode_text
 
 EPOCH = datetime(2027, 1, 4, tzinfo=UTC)
 META = {"CENTER_NAME": "EARTH", "REF_FRAME": "TEME", "TIME_SYSTEM": "UTC", "MEAN_ELEMENT_THEORY": "SGP4"}

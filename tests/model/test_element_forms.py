@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 from sgp4.io import fix_checksum
 
-from overfly.model.element_file import parse_elements, read_epoch
 from overfly.model.errors import InputError
+from overfly.model.fleets.element_file import parse_elements, read_epoch
 
 FIRST = fix_checksum("1 25544U 98067A   27004.50000000  .00000000  00000-0  00000-0 0  999")
 SECOND = fix_checksum("2 25544  51.6416 247.4627 0006703 130.5360 325.0288 15.5012539156353")

@@ -8,8 +8,8 @@ from sgp4.api import Satrec
 from sgp4.exporter import export_omm
 
 from overfly.model.errors import InputError
-from overfly.model.fleet_file import copy_fleet, load_fleet, parse_fleet
-from overfly.model.roster import RosterChange, change_to
+from overfly.model.fleets.fleet_file import copy_fleet, load_fleet, parse_fleet
+from overfly.model.fleets.roster import RosterChange, change_to
 from overfly.orbits.sky import Sky
 from tests.fleets import KESTREL, kestrel, small_ground
 

@@ -8,9 +8,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from overfly.model.errors import InputError
-from overfly.model.fields import suggestion
-from overfly.model.fleet_file import load_fleet
-from overfly.model.job_format import (
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.inputs.fields import suggestion
+from overfly.model.jobs.job_format import (
     MAX_STEPS,
     duration_s,
     fingerprint,

@@ -4,9 +4,9 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.model.errors import InputError
-from overfly.model.fleet import OpCost
-from overfly.model.job_format import parse_job
-from overfly.model.real_sizes import output_bytes, step_bytes
+from overfly.model.fleets.fleet import OpCost
+from overfly.model.jobs.job_format import parse_job
+from overfly.model.messaging.real_sizes import output_bytes, step_bytes
 from tests.fleets import small
 from tests.simulation.stage import job
 

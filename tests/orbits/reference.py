@@ -5,7 +5,7 @@ from skyfield.api import EarthSatellite
 from skyfield.sgp4lib import theta_GMST1982
 from skyfield.timelib import Timescale
 
-from overfly.model.fleet import Elements, Fleet
+from overfly.model.fleets.fleet import Elements, Fleet
 
 
 def earth_satellite(elements: Elements, timescale: Timescale) -> EarthSatellite:

@@ -6,8 +6,8 @@ from datetime import UTC, datetime, timedelta
 import pytest
 from msgspec.structs import replace
 
-from overfly.model.job import Job, Step
-from overfly.model.job_format import MAX_NOT_BEFORE_S
+from overfly.model.jobs.job import Job, Step
+from overfly.model.jobs.job_format import MAX_NOT_BEFORE_S
 from overfly.orbits.light import allowed_spans, start_of
 
 DAY_S = 86_400

@@ -10,8 +10,8 @@ from skyfield.api import load, wgs84
 from skyfield.nutationlib import iau2000b_radians
 
 from overfly.contacts.plan import ContactPlan
-from overfly.model.almanac import Almanac, FleetVersion
-from overfly.model.job import CAPTURE, Step
+from overfly.model.fleets.almanac import Almanac, FleetVersion
+from overfly.model.jobs.job import CAPTURE, Step
 from overfly.orbits.earth import ground_point
 from overfly.orbits.ephemeris import Propagator
 from overfly.orbits.sky import Sky

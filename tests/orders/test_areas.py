@@ -12,7 +12,7 @@ from shapely.geometry import mapping, shape
 
 from overfly.imaging.footprints import footprint, ground_of
 from overfly.model.errors import InputError
-from overfly.model.job_format import job_to_json, parse_job
+from overfly.model.jobs.job_format import job_to_json, parse_job
 from overfly.orders.areas import Tile, as_geojson, tiles_of
 from overfly.orders.recipes import write_job
 from tests.fleets import EXAMPLES, small

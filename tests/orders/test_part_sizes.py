@@ -8,9 +8,9 @@ from overfly.imaging.extent import empty_pixels
 from overfly.imaging.footprints import ground_of
 from overfly.imaging.grid import MAX_EMPTY_PIXELS
 from overfly.model.errors import InputError
-from overfly.model.fleet import Fleet
-from overfly.model.job import Job
-from overfly.model.job_format import job_to_json, output_sizes_mb, parse_job
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job import Job
+from overfly.model.jobs.job_format import job_to_json, output_sizes_mb, parse_job
 from overfly.orders.geojson import parts_of
 from overfly.orders.part_sizes import Sizes, cut_to_size, tile_pixels
 from overfly.orders.parts import Cut, cut_into_parts

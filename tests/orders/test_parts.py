@@ -12,8 +12,8 @@ from shapely.geometry.base import BaseGeometry
 from overfly.api.replies import _check_shape
 from overfly.imaging.footprints import cut_at_antimeridian, ground_of
 from overfly.model.errors import InputError
-from overfly.model.fleet_file import load_fleet
-from overfly.model.job_format import job_to_json, parse_job
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.jobs.job_format import job_to_json, parse_job
 from overfly.orders.areas import TooLargeForOneJob, tiles_of
 from overfly.orders.geojson import parts_of
 from overfly.orders.parts import _MOST_POSITIONS, Cut, cut_into_parts, widened

@@ -1,7 +1,7 @@
 import pytest
 import shapely
 
-from overfly.model.job_format import job_to_json, parse_job
+from overfly.model.jobs.job_format import job_to_json, parse_job
 from overfly.orders.areas import MAX_TILES, tiles_of
 from overfly.orders.recipes import RECIPES, Terms, recipe_of, write_job
 from tests.fleets import small

@@ -16,9 +16,9 @@ from overfly.imaging.imager import Imager, cloud_in
 from overfly.imaging.product import HEAD_BYTES, describe
 from overfly.imaging.quicklook import quicklook
 from overfly.imaging.raster import Shot
-from overfly.model.fleet import Weather
-from overfly.model.history import PlacedStep
-from overfly.model.job import Delivery, JobRecord
+from overfly.model.fleets.fleet import Weather
+from overfly.model.jobs.history import PlacedStep
+from overfly.model.jobs.job import Delivery, JobRecord
 from overfly.orders.stac import EXTENSIONS, stac_item
 from tests.fleets import small
 from tests.imaging.scenes import FARMLAND
@@ -174,7 +174,7 @@ def test_the_cloud_that_a_product_states_of_a_large_capture_is_what_its_limit_wa
     tmp_path, monkeypatch
 ):
     """A thumbnail blends small clouds with the ground."""
-    monkeypatch.setattr("overfly.model.fleet.LARGE_REAL_MB", 0.5)
+    monkeypatch.setattr("overfly.model.fleets.fleet.LARGE_REAL_MB", 0.5)
     with rasterio.open(write_scene(tmp_path / "own.tif", FOREST, FOREST), "r+") as scene:
         is_cloud = np.kron(np.random.default_rng(1).random((50, 50)) < 0.15, np.ones((2, 2))) > 0
         scene.write(np.where(is_cloud, np.reshape(CLOUD, (4, 1, 1)), scene.read()).astype("uint16"))

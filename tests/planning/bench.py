@@ -5,10 +5,10 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
-from overfly.model.fleet import Fleet
-from overfly.model.job import Job, Step
-from overfly.model.plan import Copy, Plan, PlanRequest, Progress, Reservations
-from overfly.model.refusals import Refusal
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job import Job, Step
+from overfly.model.jobs.plan import Copy, Plan, PlanRequest, Progress, Reservations
+from overfly.model.jobs.refusals import Refusal
 from overfly.planning.planner import Planner
 from overfly.resources.timelines import BIN_S, FULL
 from tests.fleets import small, small_contacts

@@ -5,9 +5,9 @@ from functools import cache
 import pytest
 from msgspec.structs import replace
 
-from overfly.model.plan import Plan, PlanRequest
+from overfly.model.jobs.plan import Plan, PlanRequest
+from overfly.model.jobs.refusals import Obstacle, Refusal
 from overfly.model.policy import AdmissionPolicy, CostPolicy, Policy
-from overfly.model.refusals import Obstacle, Refusal
 from overfly.planning.problem.backlog import Backlog
 from tests.fleets import kestrel, kestrel_contacts
 from tests.planning.bench import HOUR_S, Bench, tiled

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from overfly.model.plan import Plan
+from overfly.model.jobs.plan import Plan
 from tests.planning.bench import Bench, tiled
 from tests.swarm.fleets import contacts_of, fleet_of
 

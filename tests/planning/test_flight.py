@@ -10,12 +10,12 @@ from msgspec.structs import replace
 
 from overfly.audit.geometry import Orbits, angle_deg, ground_points
 from overfly.contacts.plan import ContactPlan
-from overfly.model.fleet import Fleet, OpCost
-from overfly.model.fleet_file import parse_fleet
-from overfly.model.job import Job, Step
-from overfly.model.messages import ON_TIME_S
-from overfly.model.plan import InTheWay, Plan, PlanRequest, Reservations, Task
-from overfly.model.refusals import Refusal
+from overfly.model.fleets.fleet import Fleet, OpCost
+from overfly.model.fleets.fleet_file import parse_fleet
+from overfly.model.jobs.job import Job, Step
+from overfly.model.jobs.plan import InTheWay, Plan, PlanRequest, Reservations, Task
+from overfly.model.jobs.refusals import Refusal
+from overfly.model.messaging.messages import ON_TIME_S
 from overfly.planning.moves import Proposer
 from overfly.planning.planner import Planner
 from overfly.resources.flight import FlightLog

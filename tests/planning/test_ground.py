@@ -8,11 +8,11 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
-from overfly.model.fleet import Fleet
-from overfly.model.job import Job, Step
-from overfly.model.plan import Movable, Plan
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job import Job, Step
+from overfly.model.jobs.plan import Movable, Plan
+from overfly.model.jobs.refusals import Refusal
 from overfly.model.policy import Policy, StationPolicy
-from overfly.model.refusals import Refusal
 from tests.fleets import small, small_ground
 from tests.planning.bench import HOUR_S, Bench, dags, tiled
 from tests.planning.test_moves import URGENT, Crowd

@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from overfly.model.performance import Factor, Performance
-from overfly.model.plan import Plan, PlanRequest
-from overfly.model.refusals import Refusal
+from overfly.model.jobs.plan import Plan, PlanRequest
+from overfly.model.jobs.refusals import Refusal
+from overfly.model.operations.performance import Factor, Performance
 from overfly.planning.headroom import Admission
 from overfly.planning.planner import Planner
 from overfly.resources.ledger import Ledger

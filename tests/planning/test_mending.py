@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from overfly.model.plan import LostPlan, Plan, PlanRequest
-from overfly.model.refusals import Obstacle, Refusal
+from overfly.model.jobs.plan import LostPlan, Plan, PlanRequest
+from overfly.model.jobs.refusals import Obstacle, Refusal
 from overfly.planning.placement.branches import BranchPlacer
 from tests.planning.bench import Bench, tiled
 

@@ -4,9 +4,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from overfly.model.fleet import Fleet
-from overfly.model.job import Job
-from overfly.model.plan import InTheWay, Movable, Plan, PlanRequest, Proposal
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job import Job
+from overfly.model.jobs.plan import InTheWay, Movable, Plan, PlanRequest, Proposal
 from overfly.planning.bargains import Bargains
 from overfly.planning.headroom import Admission
 from overfly.planning.moves import Proposer

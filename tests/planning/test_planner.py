@@ -8,9 +8,9 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
-from overfly.model.job import Job, Step
-from overfly.model.plan import Plan, PlanRequest
-from overfly.model.refusals import Refusal
+from overfly.model.jobs.job import Job, Step
+from overfly.model.jobs.plan import Plan, PlanRequest
+from overfly.model.jobs.refusals import Refusal
 from overfly.planning import diagnosis, planner
 from overfly.planning.placement.draft import Draft
 from overfly.planning.tier import first_span_s
@@ -209,8 +209,8 @@ def test_no_plan_compiles_a_kernel_after_the_warm_up() -> None:
     script = """
 import sys
 from numba.core.dispatcher import Dispatcher
-from overfly.model.performance import Factor, Performance
-from overfly.model.plan import PlanRequest
+from overfly.model.operations.performance import Factor, Performance
+from overfly.model.jobs.plan import PlanRequest
 from overfly.planning.warm_up import warm_up
 from tests.fleets import EXAMPLES, small_ground
 from tests.planning.bench import Bench, tiled

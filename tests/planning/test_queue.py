@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from overfly.model.fleet import Fleet
-from overfly.model.job import Job
-from overfly.model.plan import Plan, PlanRequest
-from overfly.model.refusals import Obstacle, Refusal
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job import Job
+from overfly.model.jobs.plan import Plan, PlanRequest
+from overfly.model.jobs.refusals import Obstacle, Refusal
 from overfly.orbits.light import allowed_spans
 from overfly.planning.candidates.arrivals import Estimates
 from overfly.planning.diagnosis import Breakdown, too_slow

@@ -6,9 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
-from overfly.model.fleet_file import parse_fleet
-from overfly.model.plan import Plan, PlanRequest
-from overfly.model.refusals import Obstacle, Refusal
+from overfly.model.fleets.fleet_file import parse_fleet
+from overfly.model.jobs.plan import Plan, PlanRequest
+from overfly.model.jobs.refusals import Obstacle, Refusal
 from tests.fleets import small
 from tests.planning.bench import Bench, tiled
 from tests.swarm.fleets import SHAPES

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from overfly.model.plan import Copy, Progress
+from overfly.model.jobs.plan import Copy, Progress
 from overfly.planning.problem.reopen import reopen
 from tests.ground.one_job import CAMERA, CAPTURE, FLEET, MERGER, PLAN
 

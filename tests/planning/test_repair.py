@@ -5,11 +5,11 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
-from overfly.model.job import Job
-from overfly.model.performance import Factor, Performance
-from overfly.model.plan import Copy, Plan, PlanRequest, Task
+from overfly.model.jobs.job import Job
+from overfly.model.jobs.plan import Copy, Plan, PlanRequest, Task
+from overfly.model.jobs.refusals import Refusal
+from overfly.model.operations.performance import Factor, Performance
 from overfly.model.policy import CostPolicy, Policy
-from overfly.model.refusals import Refusal
 from overfly.resources.kinds import COMMAND_QUEUE
 from tests.fleets import small
 from tests.planning.bench import HOUR_S, Bench, small_with, tiled

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from overfly.model.job import Job, Step
-from overfly.model.plan import Plan
+from overfly.model.jobs.job import Job, Step
+from overfly.model.jobs.plan import Plan
 from tests.fleets import small
 from tests.planning.bench import Bench, tiled
 

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from overfly.model.plan import Plan
+from overfly.model.jobs.plan import Plan
 from overfly.model.policy import Policy
 from overfly.orbits.light import allowed_spans
 from overfly.planning.standings import Standing, keeps_time_to_retake, movable

@@ -7,10 +7,10 @@ from itertools import accumulate, pairwise
 import numpy as np
 
 from overfly.contacts.plan import ContactPlan
-from overfly.model.contact import Contact
-from overfly.model.fleet import GROUND, Fleet
-from overfly.model.job_format import duration_s, output_sizes_mb
-from overfly.model.plan import BookedPass, Output, Plan, PlanRequest, Route, Task, Transfer
+from overfly.model.fleets.contact import Contact
+from overfly.model.fleets.fleet import GROUND, Fleet
+from overfly.model.jobs.job_format import duration_s, output_sizes_mb
+from overfly.model.jobs.plan import BookedPass, Output, Plan, PlanRequest, Route, Task, Transfer
 from overfly.orbits.earth import surface_km
 from overfly.orbits.sky import Sky
 from tests.contacts.test_contacts import elevation_deg

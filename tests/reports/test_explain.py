@@ -5,8 +5,8 @@ import pytest
 from typer.testing import CliRunner
 
 from overfly.cli.app import app
-from overfly.model.history import Cause, JobHistory, Leg, PlacedStep, PlannedTransfer, Revision
-from overfly.model.job import Job, JobRecord, Step
+from overfly.model.jobs.history import Cause, JobHistory, Leg, PlacedStep, PlannedTransfer, Revision
+from overfly.model.jobs.job import Job, JobRecord, Step
 from overfly.reports.from_history import explain_history
 from overfly.reports.from_record import explain_record
 from overfly.reports.text import render

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from overfly.model.principal import FIRST_OPERATOR
+from overfly.model.calls.principal import FIRST_OPERATOR
 from overfly.reports.explanation import Explanation
 from overfly.reports.from_history import explain_history
 from overfly.reports.from_record import explain_record

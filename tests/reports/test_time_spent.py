@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from overfly.model.latency import PARTS
+from overfly.model.operations.latency import PARTS
 from overfly.reports.from_record import explain_record
 from tests.simulation.stage import Stage, chain, job
 

@@ -3,7 +3,7 @@ from itertools import permutations
 import numpy as np
 from msgspec.structs import replace
 
-from overfly.model.plan import Point, Reservations
+from overfly.model.jobs.plan import Point, Reservations
 from overfly.resources import timelines as tl
 from overfly.resources.exposures import flags_for
 from overfly.resources.ledger import Ledger

@@ -4,7 +4,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from overfly.model.plan import Reservations
+from overfly.model.jobs.plan import Reservations
 from overfly.resources.ledger import Ledger, Reservation
 from overfly.resources.timelines import (
     BIN_S,

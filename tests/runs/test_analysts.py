@@ -8,10 +8,10 @@ import json
 import pytest
 
 from overfly.model.errors import InputError
-from overfly.model.fleet_file import load_fleet
+from overfly.model.fleets.fleet_file import load_fleet
 from overfly.model.future import Future
-from overfly.model.job import Answer, JobRecord
-from overfly.model.job_format import parse_job, product_file
+from overfly.model.jobs.job import Answer, JobRecord
+from overfly.model.jobs.job_format import parse_job, product_file
 from overfly.runs.analysts import Analysts
 from overfly.runs.record import Record
 from overfly.workloads.workload import Submission, write_workload

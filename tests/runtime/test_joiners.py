@@ -5,9 +5,9 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from overfly.model.almanac import Almanac, FleetVersion
-from overfly.model.fleet import Place
-from overfly.model.roster import RosterChange
+from overfly.model.fleets.almanac import Almanac, FleetVersion
+from overfly.model.fleets.fleet import Place
+from overfly.model.fleets.roster import RosterChange
 from overfly.runtime.joiners import Addresses
 from tests.swarm.fleets import fleet_of
 

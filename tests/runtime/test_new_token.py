@@ -12,8 +12,8 @@ from overfly.dtn.index import Held
 from overfly.dtn.proofs import Maker, Warrantor, is_genuine, seal_of
 from overfly.ground.records.strays import Strays
 from overfly.model import codec
-from overfly.model.bundles import Piece
-from overfly.model.plan import Output
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.bundles import Piece
 from overfly.model.ports import PIECES
 from overfly.runtime.durable import write_with_spare
 from overfly.runtime.etcd.lineage import Lineage, Mark

@@ -13,10 +13,10 @@ from overfly.contacts.notices import COMMITTED, RESTORED, Notice, NoticeFile
 from overfly.ground.fleet.file_record import LastFile
 from overfly.ground.records.schema import LAST_FILE, LIVE
 from overfly.model import codec
-from overfly.model.almanac import Almanac, FleetVersion
 from overfly.model.errors import InputError
-from overfly.model.fleet_file import load_fleet
-from overfly.model.roster import RosterChange
+from overfly.model.fleets.almanac import Almanac, FleetVersion
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.fleets.roster import RosterChange
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, write_first_copy
 from overfly.runtime.launch.up import change_at_next_start, prepare_restored, up
 from overfly.runtime.layout import Deployment

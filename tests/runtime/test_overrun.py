@@ -7,7 +7,7 @@ import uvloop
 from msgspec.structs import replace
 
 from overfly.aio.bridge import awaited
-from overfly.model.fleet import Settings
+from overfly.model.fleets.fleet import Settings
 from overfly.model.ports import sleep
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.overrun import (

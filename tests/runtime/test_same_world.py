@@ -6,9 +6,9 @@ import msgspec
 import pytest
 from msgspec.structs import asdict, replace
 
-from overfly.model.file_description import difference
-from overfly.model.fleet import Fleet, Hardware, Settings, Station
-from overfly.model.fleet_file import copy_fleet, load_fleet, parse_fleet
+from overfly.model.fleets.file_description import difference
+from overfly.model.fleets.fleet import Fleet, Hardware, Settings, Station
+from overfly.model.fleets.fleet_file import copy_fleet, load_fleet, parse_fleet
 from overfly.runtime.same_world import describe_world
 from tests.fleets import SMALL
 

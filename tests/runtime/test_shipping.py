@@ -19,7 +19,7 @@ from overfly.contacts.notices import COMMITTED
 from overfly.contacts.plan import ContactPlan, Span
 from overfly.contacts.tuning import Tuning
 from overfly.model import codec
-from overfly.model.almanac import Almanac, FleetVersion
+from overfly.model.fleets.almanac import Almanac, FleetVersion
 from overfly.runtime.shipping import fetcher, stock
 from overfly.runtime.shipping.depot import Depot, InStock
 from overfly.runtime.shipping.fetcher import Fetcher

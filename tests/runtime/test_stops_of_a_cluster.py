@@ -10,7 +10,7 @@ import pytest
 
 from overfly.backup.roster import restored_on
 from overfly.model.errors import InputError
-from overfly.model.fleet_file import load_fleet
+from overfly.model.fleets.fleet_file import load_fleet
 from overfly.runtime.cluster import credentials
 from overfly.runtime.cluster.file import Cluster, Host, cluster_text
 from overfly.runtime.cluster.host import HostOptions, host, host_folders, prepare_restored_host

@@ -17,11 +17,13 @@ from msgspec.structs import replace
 from overfly.contacts.plan import SearchTable
 from overfly.contacts.table import ContactTable, tabulate
 from overfly.imaging.computer import OnBoardComputer
-from overfly.model.almanac import Almanac
-from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
-from overfly.model.contact import Contact
-from overfly.model.fleet import GROUND, Fleet, OpCost
-from overfly.model.messages import (
+from overfly.model.fleets.almanac import Almanac
+from overfly.model.fleets.contact import Contact
+from overfly.model.fleets.fleet import GROUND, Fleet, OpCost
+from overfly.model.fleets.variation import EXACT, Variation
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
+from overfly.model.messaging.messages import (
     Command,
     Execute,
     Poll,
@@ -30,8 +32,6 @@ from overfly.model.messages import (
     decode_telemetry,
     encode,
 )
-from overfly.model.plan import Output
-from overfly.model.variation import EXACT, Variation
 from overfly.satellite.core import SatelliteCore
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.gauge import MemoryGauge

@@ -5,12 +5,12 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from overfly.model.bundles import DataBundle, SourceRoute
-from overfly.model.messages import (
+from overfly.model.fleets.variation import Variation
+from overfly.model.jobs.plan import Hop, Transfer
+from overfly.model.messaging.bundles import DataBundle, SourceRoute
+from overfly.model.messaging.messages import (
     Command,
 )
-from overfly.model.plan import Hop, Transfer
-from overfly.model.variation import Variation
 from tests.dtn.samples import A, B, C
 from tests.satellite.bench import STORE_MB, Bench
 from tests.satellite.test_core import TO_B, long_mask, masks_end_s

@@ -10,11 +10,12 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.model import codec
-from overfly.model.bundles import ControlBundle, DataBundle, SourceRoute
-from overfly.model.contact import Contact
-from overfly.model.fleet import GROUND
+from overfly.model.fleets.contact import Contact
+from overfly.model.fleets.fleet import GROUND
 from overfly.model.identity import JobId
-from overfly.model.messages import (
+from overfly.model.jobs.plan import Hop, Output, Target, Task, Transfer
+from overfly.model.messaging.bundles import ControlBundle, DataBundle, SourceRoute
+from overfly.model.messaging.messages import (
     Command,
     EndJobs,
     Execute,
@@ -23,7 +24,6 @@ from overfly.model.messages import (
     Telemetry,
     encode,
 )
-from overfly.model.plan import Hop, Output, Target, Task, Transfer
 from overfly.satellite.assignment import UNDER_WAY_S
 from overfly.satellite.booked_order import Execution
 from overfly.satellite.other_holders import ASK_UNHEARD_S, Word

@@ -9,16 +9,16 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from overfly.model.almanac import Almanac, FleetVersion
-from overfly.model.contact import Contact
-from overfly.model.fleet import OpCost, Power
-from overfly.model.messages import (
+from overfly.model.fleets.almanac import Almanac, FleetVersion
+from overfly.model.fleets.contact import Contact
+from overfly.model.fleets.fleet import OpCost, Power
+from overfly.model.fleets.roster import Fitting, RosterChange, hardware_of
+from overfly.model.fleets.variation import Variation
+from overfly.model.jobs.plan import Hop, Output, Target, Task, Transfer
+from overfly.model.messaging.messages import (
     Command,
     Poll,
 )
-from overfly.model.plan import Hop, Output, Target, Task, Transfer
-from overfly.model.roster import Fitting, RosterChange, hardware_of
-from overfly.model.variation import Variation
 from overfly.orbits.sky import Sky
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.gauge import MemoryGauge

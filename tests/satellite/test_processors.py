@@ -5,8 +5,8 @@ from random import Random
 
 import pytest
 
-from overfly.model.messages import Command
-from overfly.model.plan import Output, Task
+from overfly.model.jobs.plan import Output, Task
+from overfly.model.messaging.messages import Command
 from overfly.satellite.booked_order import Execution
 from overfly.satellite.processors import Processors
 from overfly.simulation.disk import MemoryDisk

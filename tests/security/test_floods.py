@@ -7,10 +7,10 @@ import httpx
 import pytest
 
 from overfly.desk import books
-from overfly.model.backup import TokenHash
+from overfly.model.calls.backup import TokenHash
+from overfly.model.calls.principal import Principal
 from overfly.model.future import Future
 from overfly.model.ports import Entry
-from overfly.model.principal import Principal
 from overfly.orders.order import Order
 from overfly.orders.webhook import Webhook
 from overfly.runtime.etcd.state import State

@@ -10,14 +10,14 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from overfly.aio.bridge import awaited
+from overfly.ground.records.audit_log import search
 from overfly.ground.records.families import after_loss
-from overfly.ground.records.trail import search
 from overfly.model import codec
+from overfly.model.calls.audit_log import TrailQuery, entry_key
+from overfly.model.calls.principal import FIRST_OPERATOR, Principal, Quota, QuotaChange
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
 from overfly.model.future import spawn
 from overfly.model.ports import Entry
-from overfly.model.principal import FIRST_OPERATOR, Principal, Quota, QuotaChange
-from overfly.model.trail import TrailQuery, entry_key
 from overfly.security import token_table
 from overfly.security.rejections import LINES_A_MINUTE, Rejections
 from overfly.security.token_table import KEY

@@ -12,8 +12,8 @@ import uvloop
 from overfly.aio.frames import frame
 from overfly.dtn.wire.bundles import node_id
 from overfly.dtn.wire.tcpcl import Session
-from overfly.model.bundles import CustodySignal
 from overfly.model.errors import InputError
+from overfly.model.messaging.bundles import CustodySignal
 from overfly.runtime.layout import LOOPBACK, Deployment, Folders, Layout, lay_out_locally
 from overfly.runtime.node.terrestrial import Terrestrial
 from overfly.security.identity import Identity

@@ -8,10 +8,10 @@ from overfly.api.replies import respond
 from overfly.desk import progress
 from overfly.desk.rehearsal import Rehearsal
 from overfly.desk.rounds import Round
+from overfly.model.calls.principal import Principal
 from overfly.model.codec import decode_json
-from overfly.model.job import Answer, ErrorBody, Quote
-from overfly.model.job_format import job_to_json
-from overfly.model.principal import Principal
+from overfly.model.jobs.job import Answer, ErrorBody, Quote
+from overfly.model.jobs.job_format import job_to_json
 from overfly.orders.order import Order
 from overfly.orders.parts import Cut
 from overfly.orders.recipes import Terms, job_over

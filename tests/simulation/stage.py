@@ -7,11 +7,11 @@ from overfly.dtn.signatures import Signer
 from overfly.ground.leader import Leader
 from overfly.ground.network.messages import Downlinked, StationReport
 from overfly.ground.shard.shard import Shard
-from overfly.model.incident import MAX_LISTED, Incident
-from overfly.model.job import Answer
-from overfly.model.messages import Telemetry
-from overfly.model.plan import Output
-from overfly.model.variation import EXACT, Variation
+from overfly.model.fleets.variation import EXACT, Variation
+from overfly.model.jobs.job import Answer
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.messages import Telemetry
+from overfly.model.operations.incident import MAX_LISTED, Incident
 from overfly.runs.calls import Call
 from overfly.workloads.faults import Fault, Kind
 from overfly.workloads.workload import Submission

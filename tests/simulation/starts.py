@@ -9,11 +9,11 @@ from unittest.mock import patch
 
 from overfly.contacts.notices import COMMITTED, RESTORED, Notice, NoticeFile, install_for_other_file
 from overfly.dtn.almanac_keeper import AlmanacKeeper
-from overfly.ground.fleet.updates import Outlook
+from overfly.ground.fleet.updates import FleetUpdates
 from overfly.ground.fleet.version_records import writes_for
-from overfly.model.almanac import Almanac, FleetVersion
-from overfly.model.file_description import FileDescription
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.almanac import Almanac, FleetVersion
+from overfly.model.fleets.file_description import FileDescription
+from overfly.model.fleets.fleet import Fleet
 from overfly.runtime.migrations.versions import upgraded_versions
 from overfly.runtime.same_world import describe_file, describe_world
 from overfly.simulation.machine import Machine
@@ -51,7 +51,7 @@ def start_on(stage: Stage, file: FileDescription | None) -> None:
 
 def leave_records(stage: Stage, file: Fleet, *versions: FleetVersion) -> None:
     """Write these versions for `file` as a release did that recorded nothing else of the fleet."""
-    put, _ = writes_for(Outlook(file, Almanac()), Outlook(file, Almanac(versions)))
+    put, _ = writes_for(FleetUpdates(file, Almanac()), FleetUpdates(file, Almanac(versions)))
     stage.world.cluster.commit({}, put, ())
 
 

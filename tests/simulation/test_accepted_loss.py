@@ -21,17 +21,17 @@ from overfly.ground.records.schema import (
     LIVE,
     decode_record,
 )
+from overfly.model.calls.listing import Query
+from overfly.model.calls.principal import FIRST_OPERATOR
 from overfly.model.errors import Unreadable
 from overfly.model.identity import first_revision
-from overfly.model.job import Delivery, JobRecord, Parts
-from overfly.model.listing import Query
-from overfly.model.messages import (
+from overfly.model.jobs.job import Delivery, JobRecord, Parts
+from overfly.model.messaging.messages import (
     Command,
     EndJobs,
     Execute,
 )
 from overfly.model.ports import DAMAGE, PRODUCTS, Entry
-from overfly.model.principal import FIRST_OPERATOR
 from overfly.reports.from_history import explain_history
 from overfly.reports.text import render
 from overfly.simulation.disk import MemoryDisk
@@ -330,7 +330,7 @@ def test_a_forgotten_product_on_a_site_s_old_disk_does_not_keep_out_the_next_of_
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_large: bool
 ) -> None:
     if is_large:
-        monkeypatch.setattr("overfly.model.fleet.LARGE_REAL_MB", 0)
+        monkeypatch.setattr("overfly.model.fleets.fleet.LARGE_REAL_MB", 0)
     stage = Stage(tmp_path, chain(deadline_s=3 * 3600))
     stage.until("booked")
     forgotten = Delivery("cap", {"cap": 1}, hashlib.sha256(b"old").hexdigest(), 1)
@@ -459,7 +459,7 @@ def test_a_job_that_was_upgraded_after_a_loss_gets_nothing_of_a_forgotten_job_of
     lose_the_records(stage)
     stage.run(3 * 3600)
     assert any(stage.world.machines[site].core.store.jobs for site in stage.world.fleet.sites)
-    for module in ("model.plan", "planning.assembly"):
+    for module in ("model.jobs.plan", "planning.assembly"):
         monkeypatch.setattr(f"overfly.{module}.first_revision", lambda _: 50_001)
     admitted_s = stage.now_s
     until_admitted(stage, "a", lon=40)

@@ -5,10 +5,10 @@ from pathlib import Path
 import pytest
 
 from overfly.cli.output import printable
+from overfly.model.calls.audit_log import TrailQuery
 from overfly.model.errors import InputError
-from overfly.model.fields import convert
-from overfly.model.pause import PauseRequest
-from overfly.model.trail import TrailQuery
+from overfly.model.inputs.fields import convert
+from overfly.model.operations.pause import PauseRequest
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_outages import answer, service
 from tests.simulation.test_trail import ADA, BO, depose, entries

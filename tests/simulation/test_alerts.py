@@ -15,10 +15,10 @@ from types import SimpleNamespace
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from overfly.api.metrics import Metrics
+from overfly.api.monitoring.metrics import Metrics
 from overfly.dtn.rations import Rations
+from overfly.model.messaging.real_sizes import product_bytes
 from overfly.model.ports import Room
-from overfly.model.real_sizes import product_bytes
 from overfly.simulation.machine import Machine
 from tests.fleets import EXAMPLES
 from tests.pieces import cut

@@ -10,10 +10,10 @@ from overfly.ground.products import scrubber, sweep
 from overfly.ground.products.shelf import Shelf
 from overfly.ground.records import archiver, catalogue
 from overfly.ground.records.schema import JOB, LIVE, SEGMENT
+from overfly.model.calls.listing import Query
+from overfly.model.calls.principal import FIRST_OPERATOR, Principal
 from overfly.model.errors import Unavailable
-from overfly.model.listing import Query
 from overfly.model.ports import PRODUCTS
-from overfly.model.principal import FIRST_OPERATOR, Principal
 from overfly.workloads.faults import Fault
 from overfly.workloads.workload import Submission
 from tests.simulation.stage import STEP_S, Stage, chain

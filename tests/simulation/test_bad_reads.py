@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from overfly.dtn.store import UNREADABLE_WALL_S
 from overfly.ground.network.messages import Ended, Fetch, ReplicateProduct
 from overfly.ground.products import store, sweep
-from overfly.model import fleet
 from overfly.model.errors import Unreadable
+from overfly.model.fleets import fleet
 from overfly.model.ports import PARTS, PIECES, PRODUCTS, UNCLAIMED
 from overfly.simulation.disk import MemoryDisk
 from tests.pieces import cut

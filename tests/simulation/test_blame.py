@@ -6,15 +6,15 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.ground.network.messages import Admit, Arrival, StationReport
-from overfly.ground.sequencer.planner_queue import PlannerQueue
-from overfly.ground.sequencer.triage import Triage
-from overfly.model.job import Delivery
-from overfly.model.job_format import parse_job
-from overfly.model.messages import Detour, MissedContact, Report, Run, Telemetry
-from overfly.model.plan import Plan, PlanRequest
+from overfly.ground.sequencer.booking.planner_queue import PlannerQueue
+from overfly.ground.sequencer.booking.triage import Triage
+from overfly.model.calls.principal import FIRST_OPERATOR
+from overfly.model.jobs.job import Delivery
+from overfly.model.jobs.job_format import parse_job
+from overfly.model.jobs.plan import Plan, PlanRequest
+from overfly.model.jobs.refusals import Obstacle, Refusal
+from overfly.model.messaging.messages import Detour, MissedContact, Report, Run, Telemetry
 from overfly.model.policy import RepairPolicy
-from overfly.model.principal import FIRST_OPERATOR
-from overfly.model.refusals import Obstacle, Refusal
 from overfly.planning.planner import Planner
 from overfly.runs.calls import Call
 from overfly.satellite.core import SatelliteCore

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from overfly.model.plan import BookedPass, Transfer
+from overfly.model.jobs.plan import BookedPass, Transfer
 from tests.simulation.stage import SUBMITTED_S, Stage, chain
 
 JOBS = 24

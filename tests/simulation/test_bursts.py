@@ -8,8 +8,8 @@ from overfly.ground.network.first_try import ThisTry
 from overfly.ground.network.turned_away import mark_of
 from overfly.ground.sequencer.admission.fair_share import FairShare
 from overfly.ground.sequencer.admission.usage import POOLS, Usage
+from overfly.model.calls.principal import FIRST_OPERATOR, Principal
 from overfly.model.future import Future
-from overfly.model.principal import FIRST_OPERATOR, Principal
 from overfly.model.timeouts import LEADER_WALL_S
 from overfly.resources.ledger import Ledger
 from overfly.simulation import planners

@@ -8,8 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.ground.uplink import CommandRouter
-from overfly.model.contact import BrokenContact
-from overfly.model.plan import PlanChange, Reservations
+from overfly.model.fleets.contact import BrokenContact
+from overfly.model.jobs.plan import PlanChange, Reservations
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import TRANSMITTER
 from overfly.runs.record import CONTACTS, UNANSWERED

@@ -8,7 +8,7 @@ import pytest
 
 from overfly.audit.check import check
 from overfly.audit.verdict import Rule
-from overfly.model.job import Answer
+from overfly.model.jobs.job import Answer
 from overfly.simulation.run import simulate
 from overfly.workloads.faults import Fault, write_faults
 from overfly.workloads.scenario import Scenario

@@ -8,10 +8,10 @@ import pytest
 
 from overfly.dtn.store import Store
 from overfly.ground.records.schema import JOB
+from overfly.model.calls.principal import FIRST_OPERATOR
 from overfly.model.errors import Unreadable
-from overfly.model.messages import Poll
-from overfly.model.plan import Output
-from overfly.model.principal import FIRST_OPERATOR
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.messages import Poll
 from overfly.model.timeouts import FROZEN_WALL_S
 from overfly.satellite.worker import SWEEP_S
 from tests.pieces import cut

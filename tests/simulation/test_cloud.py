@@ -9,7 +9,7 @@ import pytest
 from overfly.audit.check import check
 from overfly.audit.verdict import Rule
 from overfly.ground.records.schema import LIVE, decode_live
-from overfly.model.plan import Output
+from overfly.model.jobs.plan import Output
 from overfly.workloads.faults import Fault
 from overfly.workloads.workload import Submission, write_workload
 from tests.simulation.own_fleet import OwnFleet

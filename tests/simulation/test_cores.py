@@ -11,7 +11,7 @@ import pytest
 
 from overfly.audit.check import check
 from overfly.model.errors import OverflyError
-from overfly.model.variation import EXACT, Variation
+from overfly.model.fleets.variation import EXACT, Variation
 from overfly.processes import parallel
 from overfly.simulation import partitions
 from overfly.simulation.replicas import InlineReplicas

@@ -10,9 +10,9 @@ import pytest
 from overfly.ground.leader import Leader
 from overfly.ground.network.first_try import ThisTry
 from overfly.ground.network.messages import Admit
+from overfly.model.calls.principal import FIRST_OPERATOR, Principal
 from overfly.model.future import Future, spawn
 from overfly.model.ports import sleep
-from overfly.model.principal import FIRST_OPERATOR, Principal
 from overfly.model.timeouts import LEADER_WALL_S
 from overfly.simulation.planners import SimulatedPlanners
 from tests.simulation.stage import chain

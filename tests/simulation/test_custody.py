@@ -5,8 +5,9 @@ from pathlib import Path
 import pytest
 
 from overfly.dtn.index import Held
-from overfly.model.bundles import CustodySignal, DataBundle, SourceRoute
-from overfly.model.messages import (
+from overfly.model.jobs.plan import Hop, Output
+from overfly.model.messaging.bundles import CustodySignal, DataBundle, SourceRoute
+from overfly.model.messaging.messages import (
     BELIEVE_S,
     Command,
     Execute,
@@ -15,7 +16,6 @@ from overfly.model.messages import (
     SuspectCopies,
     encode,
 )
-from overfly.model.plan import Hop, Output
 from overfly.satellite.copies import UNHEARD_S
 from tests.pieces import cut
 from tests.simulation.stage import Stage, chain, job

@@ -4,8 +4,8 @@ from pathlib import Path
 
 import pytest
 
+from overfly.model.calls.listing import Query
 from overfly.model.inventory import damage_row
-from overfly.model.listing import Query
 from overfly.model.ports import PIECES, PRODUCTS
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_archive import at_desk, until_archived

@@ -11,7 +11,7 @@ from overfly.ground.jobs.events import NodeChanged
 from overfly.ground.network.messages import Downlinked, Message, StationReport
 from overfly.ground.shard.runner import JobRunner
 from overfly.ground.uplink import Uplinks
-from overfly.model.messages import (
+from overfly.model.messaging.messages import (
     Release,
 )
 from tests.simulation.stage import STEP_S, Stage, chain, early_and_late_capture

@@ -1,8 +1,8 @@
 from pathlib import Path
 
-from overfly.model.job import Answer, Quote
+from overfly.model.calls.principal import FIRST_OPERATOR
+from overfly.model.jobs.job import Answer, Quote
 from overfly.model.policy import QueuePolicy
-from overfly.model.principal import FIRST_OPERATOR
 from tests.simulation.stage import STEP_S, Stage, chain
 
 

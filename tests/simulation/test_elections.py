@@ -16,11 +16,11 @@ from overfly.ground.records.schema import LEADER, LIVE
 from overfly.ground.sequencer import sequencer as leading
 from overfly.ground.site import SiteCore
 from overfly.ground.station import StationCore
+from overfly.model.calls.principal import FIRST_OPERATOR, Principal, Quota
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
-from overfly.model.job import Answer
+from overfly.model.jobs.job import Answer
 from overfly.model.ports import Entry, sleep
-from overfly.model.principal import FIRST_OPERATOR, Principal, Quota
 from overfly.simulation.records import SiteRecords
 from overfly.simulation.terrestrial import Cut
 from overfly.simulation.timeline import NOMINAL_SPEED

@@ -15,7 +15,7 @@ from overfly.imaging.grid import MIN_PIXELS, Grid
 from overfly.imaging.raster import Raster, Shot, Words, blank
 from overfly.imaging.terrain import Terrain
 from overfly.imaging.warp import resample
-from overfly.model.job_format import parse_job
+from overfly.model.jobs.job_format import parse_job
 from tests.fleets import small
 from tests.simulation.stage import Stage, chain, job
 from tests.swarm.jobs import Json

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.ground.stream import messages as said
-from overfly.model.plan import Copy, PlanChange
+from overfly.model.jobs.plan import Copy, PlanChange
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import STORE
 from tests.simulation.stage import Stage, chain

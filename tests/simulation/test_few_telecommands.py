@@ -7,7 +7,7 @@ from unittest.mock import patch
 import pytest
 
 from overfly.ground.uplink import Uplinks
-from overfly.model.messages import EndJobs, Execute, Report, Telemetry
+from overfly.model.messaging.messages import EndJobs, Execute, Report, Telemetry
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_moves import lose_commands
 

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.ground.fleet import file_record
-from overfly.ground.fleet.updates import Outlook, Update
+from overfly.ground.fleet.updates import FleetUpdates, Update
 from overfly.ground.fleet.version_records import (
     first_orbits_entry,
     outlook_in,
@@ -16,10 +16,10 @@ from overfly.ground.fleet.version_records import (
 )
 from overfly.ground.records.schema import VERSION
 from overfly.model import codec
-from overfly.model.almanac import Almanac, FleetVersion, OrbitsChanged, basis_of
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.almanac import Almanac, FleetVersion, OrbitsChanged, basis_of
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.roster import RosterChange
 from overfly.model.future import spawn
-from overfly.model.roster import RosterChange
 from tests.simulation.starts import change_from, described, leave_records, start_on, stated
 from tests.simulation.test_outages import answer, service
 from tests.simulation.test_refits import draft_of, with_stores
@@ -153,7 +153,7 @@ def test_the_orbits_of_an_earlier_release_are_carried_over_to_a_file_with_its_jo
 def test_a_stop_with_the_latest_file_keeps_fresh_orbits_after_its_version_is_squashed(tmp_path: Path) -> None:
     flight = Flight(tmp_path)
     satellite, *others = (latest := flight.world.fleet.first).satellites
-    old = Outlook(replace(latest, satellites=(replace(satellite, raan_deg=77), *others)), Almanac())
+    old = FleetUpdates(replace(latest, satellites=(replace(satellite, raan_deg=77), *others)), Almanac())
     file = FleetVersion.of(0, 0, 0, latest.satellites, nodes=RosterChange.listing(latest))
     filed, _ = old.updated(Update(file, 0), 0, 0)
     squashed = filed._replace(almanac=Almanac([replace(flight.draft(0, 0, 0.01), number=3, squashed=(1, 7))]))

@@ -5,13 +5,13 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from overfly.api.backups import _snapshot
-from overfly.ground.records.trail import entries_after
-from overfly.ground.sequencer.forecasts import _FORECAST
+from overfly.api.operations.backups import _snapshot
+from overfly.ground.records.audit_log import entries_after
+from overfly.ground.sequencer.operators.forecasts import _FORECAST
 from overfly.model import codec
-from overfly.model.cloud_forecast import ForecastStatus, GivenForecast
+from overfly.model.calls.audit_log import AnyEntry, TrailQuery, count_key
 from overfly.model.future import spawn
-from overfly.model.trail import AnyEntry, TrailQuery, count_key
+from overfly.model.operations.cloud_forecast import ForecastStatus, GivenForecast
 from overfly.weather.grib import read_forecast_file
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_outages import answer, service

@@ -9,10 +9,10 @@ from msgspec.structs import replace
 from overfly.ground.products.parts import put_product
 from overfly.ground.records.archive import UNVOUCHED, ArchivedJob, Segment, append_segment, note_era
 from overfly.ground.records.carrying_over import found_again
+from overfly.model.calls.listing import Query
 from overfly.model.errors import Refused
 from overfly.model.identity import JobId
-from overfly.model.job import Delivery
-from overfly.model.listing import Query
+from overfly.model.jobs.job import Delivery
 from overfly.simulation.disk import MemoryDisk
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_accepted_loss import lose_the_records, until_admitted

@@ -10,8 +10,8 @@ from overfly.dtn import proofs
 from overfly.dtn.agent import Agent
 from overfly.ground.network import messages as msg
 from overfly.ground.station import StationCore
-from overfly.model.bundles import Bundle, CustodySignal, DataBundle, SourceRoute
-from overfly.model.plan import Hop, Output
+from overfly.model.jobs.plan import Hop, Output
+from overfly.model.messaging.bundles import Bundle, CustodySignal, DataBundle, SourceRoute
 from tests.pieces import cut
 from tests.simulation.stage import Stage, chain, diamond
 from tests.swarm.liar import FORGERIES, forged, keeping_only_what_was_made

@@ -9,8 +9,8 @@ import pytest
 from overfly.dtn.index import Held
 from overfly.dtn.store import Store
 from overfly.model import codec
-from overfly.model.bundles import ControlBundle, Piece
-from overfly.model.messages import Holding, Release
+from overfly.model.messaging.bundles import ControlBundle, Piece
+from overfly.model.messaging.messages import Holding, Release
 from overfly.satellite import worker
 from overfly.satellite.core import SatelliteCore
 from overfly.satellite.other_holders import Word

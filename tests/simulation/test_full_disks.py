@@ -10,8 +10,8 @@ from overfly.ground.network.messages import ReplicateProduct
 from overfly.ground.products.crowded_out import CrowdedOut
 from overfly.ground.site import SiteCore
 from overfly.model.future import spawn
+from overfly.model.messaging.real_sizes import product_bytes
 from overfly.model.ports import PARTS, PIECES, PRODUCTS, Room, sleep
-from overfly.model.real_sizes import product_bytes
 from overfly.simulation.machine import Machine
 from overfly.workloads.faults import Kind
 from tests.simulation.stage import Stage, chain

@@ -8,12 +8,13 @@ import pytest
 from overfly.ground.network.messages import Cancel
 from overfly.ground.shard.shard import Shard
 from overfly.ground.site import SiteCore
-from overfly.ground.stream.messages import Answered, Call
+from overfly.ground.stream.admission import Call
+from overfly.ground.stream.requests import Answered
+from overfly.model.calls.preconditions import ADMISSION_VERSION, OUTAGES_VERSION
 from overfly.model.future import Future
-from overfly.model.job import Answer
-from overfly.model.outage import PlannedOutage
+from overfly.model.jobs.job import Answer
+from overfly.model.operations.outage import PlannedOutage
 from overfly.model.ports import sleep
-from overfly.model.preconditions import ADMISSION_VERSION, OUTAGES_VERSION
 from overfly.model.timeouts import LEADER_WALL_S
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_outages import answer

@@ -21,11 +21,11 @@ from overfly.imaging import encoding
 from overfly.imaging.imager import Imager
 from overfly.imaging.product import smallest_image
 from overfly.imaging.raster import Shot
-from overfly.model.bundles import ControlBundle, DataBundle, Piece, SourceRoute
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.future import Future
 from overfly.model.identity import JobId
-from overfly.model.plan import Hop, Output
+from overfly.model.jobs.plan import Hop, Output
+from overfly.model.messaging.bundles import ControlBundle, DataBundle, Piece, SourceRoute
 from overfly.model.ports import PIECES, UNCLAIMED, Room
 from overfly.simulation.machine import Machine
 from tests.fleets import small

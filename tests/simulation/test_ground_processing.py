@@ -9,12 +9,12 @@ import pytest
 
 from overfly.cli.display import quote_line
 from overfly.ground.computing import ComputingStation
-from overfly.ground.network.line import Line
+from overfly.ground.network.line import Backhaul
 from overfly.ground.network.messages import Resend
+from overfly.model.calls.principal import FIRST_OPERATOR
 from overfly.model.future import Future, spawn
-from overfly.model.messages import Holding, MissedContact, Telemetry
-from overfly.model.plan import Hop, Plan, Task
-from overfly.model.principal import FIRST_OPERATOR
+from overfly.model.jobs.plan import Hop, Plan, Task
+from overfly.model.messaging.messages import Holding, MissedContact, Telemetry
 from overfly.workloads.faults import Fault, Kind
 from tests.simulation.own_fleet import OwnFleet
 from tests.simulation.stage import Stage, job
@@ -126,7 +126,7 @@ def test_a_station_that_alone_has_a_product_is_not_taken_for_its_own_second_hold
     asked: list[Holding] = []
     stage, _ = merging_on_the_ground(tmp_path)
     stage.until("computed", step="join")
-    monkeypatch.setattr(Line, "carry", lambda *_: None)
+    monkeypatch.setattr(Backhaul, "carry", lambda *_: None)
     monkeypatch.setattr(ComputingStation, "send_spares", lambda _, holdings: asked.extend(holdings))
     stage.run(2 * 3600)
     assert "diff" in {holding.output.step for holding in asked}
@@ -296,7 +296,7 @@ def test_a_station_that_fails_with_a_late_piece_while_the_sites_lag_is_not_waite
         ),
         key=lambda pair: pair[1],
     )
-    with patch.object(Line, "carry"):
+    with patch.object(Backhaul, "carry"):
         lag_again_and_again(stage, int(end_s - stage.now_s) // 30 + 8)
         assert not stage.all("replanned", cause="plan_broken")
         stage.strike("dropout", sender, for_s=4 * 3600)
@@ -309,7 +309,7 @@ def test_a_line_that_has_no_idle_time_while_the_sites_lag_gets_its_repair_before
 ) -> None:
     stage, _ = merging_on_the_ground(tmp_path)
     plan, due_s = stage.plan("a"), stage.record("a").due_s
-    with patch.object(Line, "carry"):
+    with patch.object(Backhaul, "carry"):
         lag_again_and_again(stage, int(plan.delivery_s - stage.now_s) // 30 + 80)
     assert stage.all("replanned", cause="plan_broken")
     stage.run(due_s - stage.now_s)

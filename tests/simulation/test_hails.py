@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from overfly.model.contact import Contact
+from overfly.model.fleets.contact import Contact
 from overfly.orbits.ephemeris import Orbit
 from tests.new_orbits import Shift
 from tests.simulation.stage import Stage, chain, job

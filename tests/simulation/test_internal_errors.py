@@ -9,11 +9,11 @@ from overfly.ground.jobs.controller import JobController
 from overfly.ground.records.schema import VACATING, decode_live
 from overfly.ground.sequencer import sequencer
 from overfly.ground.sequencer.admission import admissions
-from overfly.ground.sequencer.committer import Committer
-from overfly.ground.sequencer.vacating import Vacating
+from overfly.ground.sequencer.booking.committer import Committer
+from overfly.ground.sequencer.stores.vacating import Vacating
 from overfly.ground.shard import admitting
 from overfly.ground.uplink import Uplinks
-from overfly.model.job import Job
+from overfly.model.jobs.job import Job
 from overfly.model.ports import UNCLAIMED
 from tests.simulation.stage import Stage, chain
 from tests.swarm.trial import raise_internal_error

@@ -15,8 +15,8 @@ from overfly.audit.variation import check_variation
 from overfly.audit.verdict import Rule
 from overfly.ground.network import messages as msg
 from overfly.model import codec
-from overfly.model.almanac import FleetVersion, OrbitsChanged
-from overfly.model.trail import AnyEntry, TrailQuery
+from overfly.model.calls.audit_log import AnyEntry, TrailQuery
+from overfly.model.fleets.almanac import FleetVersion, OrbitsChanged
 from overfly.workloads.changes import read_changes
 from tests.new_orbits import Shift
 from tests.simulation.stage import Stage, chain, early_and_late_capture
@@ -200,7 +200,7 @@ def test_each_version_is_in_the_trail_and_old_ones_leave_the_records(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr("overfly.contacts.plan.PUBLISHED_S", 3600)
-    monkeypatch.setattr("overfly.model.almanac._KEPT_S", 11 * 3600)
+    monkeypatch.setattr("overfly.model.fleets.almanac._KEPT_S", 11 * 3600)
     shifts = [Shift(hour * 3600, hour * 3600, {"3": hour / 10}) for hour in (1, 2, 3, 15)]
     stage = Stage(tmp_path, chain(), shape="sparse", shifts=shifts)
     stage.run(16 * 3600)

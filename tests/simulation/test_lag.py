@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from overfly.audit.check import check
-from overfly.model.messages import MissedContact, Telemetry
+from overfly.model.messaging.messages import MissedContact, Telemetry
 from overfly.model.timeouts import CALL_WALL_S, LEADER_WALL_S, STUCK_WALL_S
 from overfly.simulation.run import simulate
 from overfly.simulation.timeline import NOMINAL_SPEED

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from overfly.model import fleet
+from overfly.model.fleets import fleet
 from overfly.model.ports import PARTS, SPOOLS
 from tests.simulation.stage import Stage, chain, job
 from tests.simulation.test_readiness import until_ready

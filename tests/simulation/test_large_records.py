@@ -6,7 +6,7 @@ import pytest
 
 from overfly.ground.records import archiver, schema
 from overfly.ground.records.schema import LIVE
-from overfly.model.principal import FIRST_OPERATOR
+from overfly.model.calls.principal import FIRST_OPERATOR
 from tests.simulation.stage import Stage, chain, job
 from tests.swarm.jobs import Json
 

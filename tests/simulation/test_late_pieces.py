@@ -8,7 +8,7 @@ import pytest
 from overfly.dtn.late_pieces import LATE
 from overfly.ground.network.messages import Forward
 from overfly.model.identity import JobId
-from overfly.model.plan import Output
+from overfly.model.jobs.plan import Output
 from overfly.runtime.node.ports import store_deadline_s
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.machine import Machine

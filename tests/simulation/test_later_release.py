@@ -12,8 +12,8 @@ from overfly.dtn.wire.bundles import Codec, WireError
 from overfly.ground.network import messages as msg
 from overfly.ground.records.schema import JOB, LIVE, decode_live
 from overfly.model import codec
-from overfly.model.bundles import DataBundle
 from overfly.model.codec import encode_bare
+from overfly.model.messaging.bundles import DataBundle
 from overfly.simulation.machine import Machine
 from overfly.simulation.records import Cluster
 from tests.dtn.samples import FLEET, A, B, control_bundle, data_bundle

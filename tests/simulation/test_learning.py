@@ -7,12 +7,12 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.ground.records.schema import LEARNED
-from overfly.ground.sequencer.learning import Learning
+from overfly.ground.sequencer.telemetry.learning import Learning
 from overfly.model import codec
-from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import load_fleet
-from overfly.model.performance import Comparison
-from overfly.model.variation import Variation
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.fleets.variation import Variation
+from overfly.model.operations.performance import Comparison
 from overfly.runtime.migrations.values import upgraded_records
 from tests.simulation.stage import SUBMITTED_S, Stage, chain
 

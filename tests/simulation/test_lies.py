@@ -10,10 +10,10 @@ from overfly.dtn.wire.bundles import Codec, WireError
 from overfly.imaging import encoding
 from overfly.imaging.imager import Imager
 from overfly.imaging.raster import Shot
-from overfly.model.bundles import DataBundle, SourceRoute
-from overfly.model.messages import Holding, LonePieces, MissedContact, Report, StepError, Telemetry
-from overfly.model.performance import LinkMeasurement, StepMeasurement
-from overfly.model.plan import Hop, Output
+from overfly.model.jobs.plan import Hop, Output
+from overfly.model.messaging.bundles import DataBundle, SourceRoute
+from overfly.model.messaging.messages import Holding, LonePieces, MissedContact, Report, StepError, Telemetry
+from overfly.model.operations.performance import LinkMeasurement, StepMeasurement
 from tests.fleets import small
 from tests.pieces import cut
 from tests.simulation.stage import Stage, chain

@@ -9,7 +9,7 @@ import pytest
 from overfly.audit.custody import ON_GROUND_S
 from overfly.ground.network import messages as msg
 from overfly.ground.network.stations import sites_for_pieces
-from overfly.model.bundles import Piece
+from overfly.model.messaging.bundles import Piece
 from overfly.runtime.node.ports import store_deadline_s
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.machine import Machine

@@ -9,15 +9,15 @@ from msgspec.structs import replace
 from overfly.dtn.pacing import Pacer
 from overfly.ground.records.schema import LIVE, LOAN, LOAN_OWNER, UNLOGGED
 from overfly.ground.sequencer.live_jobs import LiveJobs
-from overfly.ground.sequencer.loans import LEASE_S, Loans
+from overfly.ground.sequencer.stores.loans import LEASE_S, Loans
 from overfly.ground.station import StationCore
 from overfly.ground.stream.messages import Save
-from overfly.model.bundles import DataBundle, SourceRoute
-from overfly.model.contact import Contact
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.contact import Contact
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.future import Future, spawn
-from overfly.model.messages import BELIEVE_S, SuspectCopies
-from overfly.model.plan import Hop, Reservations
+from overfly.model.jobs.plan import Hop, Reservations
+from overfly.model.messaging.bundles import DataBundle, SourceRoute
+from overfly.model.messaging.messages import BELIEVE_S, SuspectCopies
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import STORE
 from overfly.resources.ledger import reserved_mb

@@ -11,7 +11,7 @@ from overfly.ground.network import messages as msg
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.line_queue import Crossing
 from overfly.ground.products import store
-from overfly.model import fleet
+from overfly.model.fleets import fleet
 from overfly.model.future import spawn
 from overfly.simulation.machine import Machine
 from overfly.simulation.terrestrial import Terrestrial

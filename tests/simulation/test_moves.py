@@ -8,12 +8,12 @@ import pytest
 
 from overfly.ground.records.schema import LIVE, decode_live
 from overfly.ground.uplink import Uplinks
-from overfly.model.messages import (
+from overfly.model.calls.principal import FIRST_OPERATOR
+from overfly.model.messaging.messages import (
     Command,
     Execute,
 )
 from overfly.model.policy import MovePolicy
-from overfly.model.principal import FIRST_OPERATOR
 from tests.simulation.stage import SUBMITTED_S, Stage, job
 from tests.swarm.jobs import Json
 from tests.swarm.trial import is_move

@@ -10,10 +10,10 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.ground.uplink import Uplinks
-from overfly.model.almanac import FleetVersion, Manoeuvre, OrbitsChanged
-from overfly.model.fleet_file import load_fleet
-from overfly.model.messages import NewVersions
-from overfly.model.plan import Plan
+from overfly.model.fleets.almanac import FleetVersion, Manoeuvre, OrbitsChanged
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.jobs.plan import Plan
+from overfly.model.messaging.messages import NewVersions
 from overfly.satellite.core import SatelliteCore
 from tests.new_orbits import Shift, refresh
 from tests.simulation.stage import Stage, chain

@@ -99,7 +99,7 @@ def test_a_wrong_object_is_never_served(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_in_parts: bool
 ) -> None:
     if is_in_parts:
-        monkeypatch.setattr("overfly.model.fleet.LARGE_REAL_MB", 0)
+        monkeypatch.setattr("overfly.model.fleets.fleet.LARGE_REAL_MB", 0)
     until_moved(stage := staged(tmp_path))
     objects = stage.world.bucket.objects
     assert (len(objects) > 1) == is_in_parts

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from overfly.audit.check import check
 from overfly.ground.records.schema import LOAN
-from overfly.model.messages import LonePieces, Telemetry
+from overfly.model.messaging.messages import LonePieces, Telemetry
 from overfly.satellite.core import SatelliteCore
 from overfly.workloads.faults import Fault
 from tests.new_orbits import Shift

@@ -7,7 +7,7 @@ import pytest
 
 from overfly.contacts.routes import Router
 from overfly.ground.uplink import CommandRouter
-from overfly.model.messages import Report, Run, Telemetry
+from overfly.model.messaging.messages import Report, Run, Telemetry
 from overfly.model.policy import RepairPolicy
 from overfly.satellite.payload import Camera
 from overfly.workloads.faults import Fault

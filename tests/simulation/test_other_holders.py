@@ -5,9 +5,9 @@ from pathlib import Path
 import pytest
 
 from overfly.model import codec
-from overfly.model.bundles import ControlBundle, DataBundle, SourceRoute
-from overfly.model.messages import BELIEVE_S, Holding
-from overfly.model.plan import Hop, Output
+from overfly.model.jobs.plan import Hop, Output
+from overfly.model.messaging.bundles import ControlBundle, DataBundle, SourceRoute
+from overfly.model.messaging.messages import BELIEVE_S, Holding
 from overfly.satellite.other_holders import Word
 from tests.pieces import cut
 from tests.simulation.stage import Stage, chain, job

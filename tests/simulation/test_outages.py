@@ -9,9 +9,9 @@ import pytest
 from overfly.ground.estimation.outages import MARGIN_S
 from overfly.ground.service.operators import OperatorService
 from overfly.model.future import Future
-from overfly.model.incident import Incidents
-from overfly.model.outage import PlannedOutage
-from overfly.model.overview import Overview
+from overfly.model.operations.incident import Incidents
+from overfly.model.operations.outage import PlannedOutage
+from overfly.model.operations.overview import Overview
 from overfly.workloads.faults import Fault
 from tests.simulation.stage import SUBMITTED_S, Stage, chain
 from tests.swarm.fleets import ALL_SHAPES, SHAPES
@@ -207,7 +207,7 @@ def test_a_station_keeps_a_pass_that_its_satellite_cannot_be_told_to_give_up(
 def test_the_last_outage_that_there_is_room_for_can_be_announced_again(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("overfly.ground.sequencer.admin.MAX_OUTAGES", 1)
+    monkeypatch.setattr("overfly.ground.sequencer.operators.admin.MAX_OUTAGES", 1)
     stage = Stage(tmp_path, chain())
     stage.until("booked")
     outages = [PlannedOutage(stage.world.fleet.names[0], from_s, 60) for from_s in (1e6, 1e6, 2e6)]

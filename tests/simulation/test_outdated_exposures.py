@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from overfly.model.plan import Task
+from overfly.model.jobs.plan import Task
 from overfly.workloads.workload import Submission
 from tests.new_orbits import Shift
 from tests.simulation.stage import Stage, chain

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from overfly.model.refusals import Obstacle, Refusal
+from overfly.model.jobs.refusals import Obstacle, Refusal
 from tests.simulation.stage import Stage, job
 from tests.swarm.jobs import Json
 

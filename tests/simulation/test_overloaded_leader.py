@@ -5,12 +5,12 @@ from pathlib import Path
 
 import pytest
 
+from overfly.ground.sequencer.booking.triage import Priority
 from overfly.ground.sequencer.keeper import FleetKeeper
-from overfly.ground.sequencer.triage import Priority
+from overfly.model.calls.principal import Principal
 from overfly.model.future import Future
-from overfly.model.job_format import parse_job
-from overfly.model.messages import Holding
-from overfly.model.principal import Principal
+from overfly.model.jobs.job_format import parse_job
+from overfly.model.messaging.messages import Holding
 from overfly.simulation.costs import Costs
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_bursts import clients, slow_planners  # noqa: F401

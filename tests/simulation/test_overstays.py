@@ -10,7 +10,7 @@ from overfly.audit.feasibility import explained
 from overfly.audit.record import read_record
 from overfly.contacts.plan import ContactPlan
 from overfly.contacts.routes import Router
-from overfly.model.variation import EXACT, Variation
+from overfly.model.fleets.variation import EXACT, Variation
 from tests.simulation.stage import Stage, chain, job
 from tests.simulation.test_capture_terms import asking
 from tests.simulation.test_untouched_jobs import Timed, below
@@ -76,7 +76,7 @@ def test_a_late_job_keeps_its_data_and_the_job_that_needs_its_room_is_named_and_
 def test_a_review_that_rests_after_each_store_still_moves_the_job_in_time(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("overfly.ground.sequencer.overstays._JOBS_IN_A_TURN", 0)
+    monkeypatch.setattr("overfly.ground.sequencer.stores.overstays._JOBS_IN_A_TURN", 0)
     test_a_late_job_keeps_its_data_and_the_job_that_needs_its_room_is_named_and_moved_in_time(
         tmp_path, "nobody"
     )

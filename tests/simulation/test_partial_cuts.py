@@ -8,9 +8,9 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.ground.network.messages import Forward, LinePiece, Offer, Reply, decode, encode
-from overfly.model import fleet
-from overfly.model.plan import Output
-from overfly.model.principal import FIRST_OPERATOR
+from overfly.model.calls.principal import FIRST_OPERATOR
+from overfly.model.fleets import fleet
+from overfly.model.jobs.plan import Output
 from overfly.simulation.machine import Machine
 from overfly.simulation.records import ONE_WAY_S
 from tests.simulation.stage import Stage, chain, job

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from overfly.ground.sequencer import schedules as book
+from overfly.ground.sequencer.operators import schedules as book
 from tests.simulation.stage import Stage, chain, job
 from tests.simulation.test_booked_passes import booking, pointed, run_to
 from tests.simulation.test_outages import answer, service

@@ -5,8 +5,8 @@ from pathlib import Path
 import pytest
 
 from overfly.ground.network.messages import Deny
-from overfly.model.denial import Denial
 from overfly.model.future import spawn
+from overfly.model.operations.denial import Denial
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_outages import answer
 
@@ -14,7 +14,7 @@ from tests.simulation.test_outages import answer
 def test_a_denial_that_is_over_leaves_room_for_another(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("overfly.ground.sequencer.denying.MAX_DENIALS", 1)
+    monkeypatch.setattr("overfly.ground.sequencer.operators.denying.MAX_DENIALS", 1)
     stage, codes = Stage(tmp_path, chain(), shape="sparse"), []
     for wait_s in (400, 10, 200):
         stage.run(wait_s)

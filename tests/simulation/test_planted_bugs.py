@@ -14,8 +14,8 @@ from overfly.ground.jobs.reviews import Reviews
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.model.future import spawn
-from overfly.model.job import JobRecord
-from overfly.model.messages import Command
+from overfly.model.jobs.job import JobRecord
+from overfly.model.messaging.messages import Command
 from overfly.model.policy import RepairPolicy
 from overfly.satellite import payload
 from overfly.satellite.core import SatelliteCore

@@ -8,16 +8,16 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.dtn.store import Store
-from overfly.ground.network.line import Crossing, Line
+from overfly.ground.network.line import Backhaul, Crossing
 from overfly.imaging import imager, registry
 from overfly.imaging.operations import Operation, mosaic
 from overfly.imaging.registry import BUILT_IN, GROUP
 from overfly.model.errors import OverflyError
+from overfly.model.fleets.variation import Variation
 from overfly.model.future import Future
-from overfly.model.messages import ON_TIME_S
+from overfly.model.messaging.messages import ON_TIME_S
+from overfly.model.messaging.real_sizes import bundle_bytes
 from overfly.model.ports import PlugInCall, Room
-from overfly.model.real_sizes import bundle_bytes
-from overfly.model.variation import Variation
 from overfly.satellite.worker import Worker
 from overfly.simulation.machine import Machine
 from overfly.workloads.faults import Kind
@@ -239,7 +239,7 @@ def test_a_station_sends_no_piece_that_is_too_large_to_store_in_time(
     (task,) = (task for task in stage.plan("a").tasks if task.output.step == step)
     assert task.node == join.node
     sizes = grow(monkeypatch, op, stage.world.fleet.artifact(task.size_mb).piece_count * 2_000_000)
-    monkeypatch.setattr("overfly.model.real_sizes.bundle_bytes", lambda _: 1_500_000)
+    monkeypatch.setattr("overfly.model.messaging.real_sizes.bundle_bytes", lambda _: 1_500_000)
     stage.until("delivered")
     assert max(sizes) < 1_500_000
     if step == "join":
@@ -253,15 +253,15 @@ def test_a_grown_output_on_a_station_gets_a_spare_though_no_other_can_store_so_l
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, piece_bytes: int
 ) -> None:
     stage, join = merging_on_the_ground(tmp_path)
-    carry, most_bytes = Line.carry, 1_500_000
+    carry, most_bytes = Backhaul.carry, 1_500_000
     grow(monkeypatch, "mosaic", stage.world.fleet.artifact(join.size_mb).piece_count * piece_bytes)
 
-    def carry_if_stored_in_time(self: Line, crossing: Crossing, *args: object) -> None:
+    def carry_if_stored_in_time(self: Backhaul, crossing: Crossing, *args: object) -> None:
         if not crossing.bundle or len(crossing.bundle.loaded().data) <= most_bytes:
             carry(self, crossing, *args)
 
-    monkeypatch.setattr(Line, "carry", carry_if_stored_in_time)
-    monkeypatch.setattr("overfly.model.real_sizes.bundle_bytes", lambda _: most_bytes)
+    monkeypatch.setattr(Backhaul, "carry", carry_if_stored_in_time)
+    monkeypatch.setattr("overfly.model.messaging.real_sizes.bundle_bytes", lambda _: most_bytes)
     stage.until("computed", step="join")
     stage.strike("pause", join.node, for_s=250)
     stage.until("delivered")
@@ -294,7 +294,7 @@ def test_a_step_reads_an_input_that_has_grown_to_a_fifth_of_the_free_memory(
 ) -> None:
     """One step stands for the chain. Bundles are small, so that little growth reaches the limit."""
     grow(monkeypatch, "cloud_mask", 20_000_000 if is_large else 2_000_000)
-    monkeypatch.setattr("overfly.model.real_sizes.bundle_bytes", lambda _: 1_500_000)
+    monkeypatch.setattr("overfly.model.messaging.real_sizes.bundle_bytes", lambda _: 1_500_000)
     monkeypatch.setattr(Machine, "room", lambda _: Room(math.inf, 100_000_000))
     stage = Stage(tmp_path, chain(size_mb=400, deadline_s=20_000), shape="with-a-plug-in")
     stage.until("booked")

@@ -10,7 +10,7 @@ import shapely
 from overfly.imaging import imager, registry
 from overfly.imaging.product import describe
 from overfly.imaging.raster import Detections
-from overfly.model.job_format import job_to_json
+from overfly.model.jobs.job_format import job_to_json
 from overfly.orders.recipes import Terms, write_job
 from tests.simulation.stage import Stage, job
 from tests.simulation.test_archive import at_desk

@@ -9,9 +9,9 @@ import pytest
 from overfly.ground.sequencer.admission.fair_share import Share
 from overfly.ground.sequencer.admission.usage import Usage
 from overfly.ground.sequencer.live_jobs import LiveJobs
+from overfly.model.calls.principal import FIRST_OPERATOR, Principal, Quota
 from overfly.model.future import Future
-from overfly.model.job import Answer, Quote
-from overfly.model.principal import FIRST_OPERATOR, Principal, Quota
+from overfly.model.jobs.job import Answer, Quote
 from overfly.orbits import light
 from overfly.workloads.generate import make_workload
 from tests.simulation.stage import STEP_S, Stage, chain, job

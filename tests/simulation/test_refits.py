@@ -5,13 +5,13 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from overfly.ground.fleet.updates import Outlook
+from overfly.ground.fleet.updates import FleetUpdates
 from overfly.ground.fleet.version_records import first_orbits_entry, writes_for
 from overfly.ground.records.schema import VERSION
 from overfly.model import codec
-from overfly.model.almanac import Almanac, FleetVersion, basis_of
-from overfly.model.fleet import Fleet
-from overfly.model.roster import RosterChange
+from overfly.model.fleets.almanac import Almanac, FleetVersion, basis_of
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.roster import RosterChange
 from overfly.resources.ledger import Ledger
 from tests.simulation.stage import Stage, chain
 from tests.simulation.starts import hosts_with, stated
@@ -91,7 +91,9 @@ def test_a_stop_keeps_the_fresh_orbits_of_the_satellites_whose_elements_it_leave
     stage = Stage(tmp_path, chain(), shape="sparse")
     stage.run(400)
     same, edited, *others = (fleet := stage.world.fleet).satellites
-    earlier = Outlook(replace(fleet, satellites=(same, replace(edited, raan_deg=77), *others)), Almanac())
+    earlier = FleetUpdates(
+        replace(fleet, satellites=(same, replace(edited, raan_deg=77), *others)), Almanac()
+    )
     fresh = FleetVersion.of(2, 0, 0, [replace(one, raan_deg=0.01) for one in (same, edited)])
     refreshed = earlier._replace(almanac=Almanac([fresh]))
     stage.world.cluster.commit({}, writes_for(earlier, refreshed)[0] | first_orbits_entry(refreshed), ())

@@ -5,10 +5,10 @@ from pathlib import Path
 import pytest
 import shapely
 
-from overfly.model.job import Quote
-from overfly.model.job_format import job_to_json
-from overfly.model.principal import DEFAULT_QUOTA, FIRST_OPERATOR, Principal, Quota
-from overfly.model.rehearsal import FORGOTTEN, Rehearsed
+from overfly.model.calls.principal import DEFAULT_QUOTA, FIRST_OPERATOR, Principal, Quota
+from overfly.model.jobs.job import Quote
+from overfly.model.jobs.job_format import job_to_json
+from overfly.model.jobs.rehearsal import FORGOTTEN, Rehearsed
 from overfly.orders.order import Order
 from overfly.orders.parts import cut_into_parts
 from overfly.orders.recipes import Terms

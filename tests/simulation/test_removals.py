@@ -10,13 +10,13 @@ from overfly.ground.products.parts import products_in
 from overfly.ground.records import removals
 from overfly.ground.records.archive import Segment, unpack
 from overfly.ground.records.schema import HEAD, SEGMENT, TOMBSTONE, head_of
-from overfly.model.expiry import ExpiryChange, Horizon
+from overfly.model.calls.audit_log import TrailQuery
+from overfly.model.calls.listing import Query
+from overfly.model.calls.principal import FIRST_OPERATOR, Principal
 from overfly.model.future import Future, spawn
-from overfly.model.listing import Query
-from overfly.model.messages import SKEW_S
+from overfly.model.jobs.expiry import ExpiryChange, Horizon
+from overfly.model.messaging.messages import SKEW_S
 from overfly.model.ports import SEGMENTS, UNCLAIMED
-from overfly.model.principal import FIRST_OPERATOR, Principal
-from overfly.model.trail import TrailQuery
 from overfly.simulation.disk import MemoryDisk
 from tests.simulation.stage import STEP_S, Stage, chain
 from tests.simulation.test_accepted_loss import lose_the_records

@@ -5,8 +5,8 @@ from pathlib import Path
 import pytest
 
 from overfly.ground.network.first_try import ThisTry
-from overfly.model.job import Answer
-from overfly.model.principal import FIRST_OPERATOR
+from overfly.model.calls.principal import FIRST_OPERATOR
+from overfly.model.jobs.job import Answer
 from tests.simulation.stage import chain
 from tests.simulation.test_bursts import Services
 

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 from overfly.ground.estimation.outages import key_of
 from overfly.ground.records.schema import LIVE, VACATING, decode_live, encode
 from overfly.model import codec
-from overfly.model.bundles import SourceRoute
-from overfly.model.outage import PlannedOutage
-from overfly.model.plan import Hop
+from overfly.model.jobs.plan import Hop
+from overfly.model.messaging.bundles import SourceRoute
+from overfly.model.operations.outage import PlannedOutage
 from overfly.simulation.records import Cluster
 from tests.simulation.stage import Stage, chain
 

@@ -1,8 +1,8 @@
 from pathlib import Path
 
+from overfly.model.calls.principal import FIRST_OPERATOR, Principal
 from overfly.model.future import Future
-from overfly.model.job import Answer
-from overfly.model.principal import FIRST_OPERATOR, Principal
+from overfly.model.jobs.job import Answer
 from tests.simulation.stage import STEP_S, Stage, chain
 
 ADA, EVE = Principal("ada", "analyst"), Principal("eve", "analyst")

@@ -6,10 +6,10 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from overfly.ground.sequencer import schedules as book
-from overfly.model.plan import hops_of
-from overfly.model.schedule import Activity, DeniedPass, Schedules, as_csv, date_at
-from overfly.model.trail import TrailQuery
+from overfly.ground.sequencer.operators import schedules as book
+from overfly.model.calls.audit_log import TrailQuery
+from overfly.model.jobs.plan import hops_of
+from overfly.model.operations.schedule import Activity, DeniedPass, Schedules, as_csv, date_at
 from overfly.reports.from_history import explain_history
 from overfly.reports.text import render
 from tests.new_orbits import Shift

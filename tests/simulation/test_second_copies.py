@@ -13,18 +13,18 @@ from overfly.ground.jobs.actions import RequestPlan, Terms
 from overfly.ground.jobs.collection import Collection
 from overfly.ground.jobs.controller import State
 from overfly.ground.jobs.copies import Copies
-from overfly.model.bundles import DataBundle, SourceRoute
-from overfly.model.fleet import GROUND
+from overfly.model.fleets.fleet import GROUND
 from overfly.model.future import Future
-from overfly.model.messages import (
+from overfly.model.jobs.plan import Hop, Proposal
+from overfly.model.jobs.refusals import Obstacle, Refusal
+from overfly.model.messaging.bundles import DataBundle, SourceRoute
+from overfly.model.messaging.messages import (
     Execute,
     Holding,
     SendSpares,
     decode_telecommand,
     encode,
 )
-from overfly.model.plan import Hop, Proposal
-from overfly.model.refusals import Obstacle, Refusal
 from overfly.satellite import copies
 from overfly.satellite.borrowing import Borrowing
 from overfly.satellite.core import SatelliteCore

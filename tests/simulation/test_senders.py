@@ -8,15 +8,15 @@ from msgspec.structs import replace
 from overfly.ground.network import messages as msg
 from overfly.ground.products.shelf import Shelf
 from overfly.model.future import Future, spawn
-from overfly.model.job import Answer, Delivery, Parts
-from overfly.model.messages import (
+from overfly.model.jobs.job import Answer, Delivery, Parts
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.messages import (
     Command,
     Execute,
     Report,
     StepError,
     Telemetry,
 )
-from overfly.model.plan import Output
 from overfly.model.ports import DAMAGE, PARTS, PRODUCTS
 from overfly.simulation.disk import MemoryDisk
 from tests.pieces import cut, maker_of
@@ -104,7 +104,7 @@ def test_made_up_pieces_do_not_change_a_product_that_was_delivered(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_large: bool, has_true_count: bool
 ) -> None:
     if is_large:
-        monkeypatch.setattr("overfly.model.fleet.LARGE_REAL_MB", 0)
+        monkeypatch.setattr("overfly.model.fleets.fleet.LARGE_REAL_MB", 0)
     stage, plain = under_way(tmp_path)
     stage.until("delivered")
     stage.run(600)
@@ -127,7 +127,7 @@ def test_made_up_pieces_do_not_change_a_product_that_was_delivered(
 def test_a_made_up_piece_that_a_copy_has_gathered_goes_to_no_client(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("overfly.model.fleet.LARGE_REAL_MB", 0)
+    monkeypatch.setattr("overfly.model.fleets.fleet.LARGE_REAL_MB", 0)
     stage, plain = under_way(tmp_path)
     stage.until("delivered")
     stage.run(600)
@@ -150,7 +150,7 @@ def test_a_made_up_piece_that_a_copy_has_gathered_goes_to_no_client(
 def test_a_piece_that_is_made_up_during_a_repair_is_never_served(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_new_copy: bool
 ) -> None:
-    monkeypatch.setattr("overfly.model.fleet.LARGE_REAL_MB", 0)
+    monkeypatch.setattr("overfly.model.fleets.fleet.LARGE_REAL_MB", 0)
     stage, plain = under_way(tmp_path)
     stage.until("delivered")
     stage.run(600)
@@ -187,7 +187,7 @@ def test_a_piece_that_is_made_up_during_a_repair_is_never_served(
 def test_a_sum_does_not_vouch_for_a_piece_that_came_in_place_of_one_of_its_own(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("overfly.model.fleet.LARGE_REAL_MB", 0)
+    monkeypatch.setattr("overfly.model.fleets.fleet.LARGE_REAL_MB", 0)
     stage, plain = under_way(tmp_path)
     monkeypatch.setattr("overfly.ground.products.shelf.Shelf.accept", lambda *_: None)
     monkeypatch.setattr("overfly.dtn.store.Store.release_job", lambda *_: None)
@@ -218,7 +218,7 @@ def with_a_made_up_part(stage: Stage, site: str) -> bytes:
 def test_a_salvage_that_keeps_a_made_up_part_does_not_make_it_a_checked_one(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("overfly.model.fleet.LARGE_REAL_MB", 0)
+    monkeypatch.setattr("overfly.model.fleets.fleet.LARGE_REAL_MB", 0)
     stage, _ = under_way(tmp_path)
     stage.until("delivered")
     stage.run(600)
@@ -242,7 +242,7 @@ def test_a_salvage_that_keeps_a_made_up_part_does_not_make_it_a_checked_one(
 def test_two_sites_with_the_same_made_up_part_get_the_true_one_from_a_third(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("overfly.model.fleet.LARGE_REAL_MB", 0)
+    monkeypatch.setattr("overfly.model.fleets.fleet.LARGE_REAL_MB", 0)
     stage, _ = under_way(tmp_path)
     stage.until("delivered")
     stage.run(600)

@@ -10,7 +10,7 @@ import pytest
 from overfly.ground.network.messages import Arrival, StationReport
 from overfly.ground.records.writer import FencedWriter
 from overfly.ground.shard.runner import JobRunner
-from overfly.model.job import Answer, Delivery
+from overfly.model.jobs.job import Answer, Delivery
 from overfly.runs.calls import Call
 from tests.simulation.stage import STEP_S, SUBMITTED_S, Stage, chain, job
 from tests.swarm import seeds

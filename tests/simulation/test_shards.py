@@ -10,10 +10,12 @@ from overfly.ground.jobs.copies import Copies
 from overfly.ground.jobs.events import NodeChanged
 from overfly.ground.key_slots import slot_of
 from overfly.ground.stream import messages as said
+from overfly.ground.stream.admission import Call
+from overfly.ground.stream.requests import Outcome, Verdict
 from overfly.ground.uplink import Uplinks
 from overfly.model.codec import Message
-from overfly.model.messages import Release
-from overfly.model.outage import PlannedOutage
+from overfly.model.messaging.messages import Release
+from overfly.model.operations.outage import PlannedOutage
 from overfly.simulation.shards import SimulatedShard, SimulatedStream
 from tests.simulation.stage import Stage, chain, early_and_late_capture
 from tests.simulation.test_moves import CROWD, crowded
@@ -94,7 +96,7 @@ def test_the_repairs_of_a_frozen_shard_keep_no_planner_from_the_others(
 
 
 @BLOWS
-@pytest.mark.parametrize("moment", [said.Call, said.Verdict, said.Outcome, said.Replied])
+@pytest.mark.parametrize("moment", [Call, Verdict, Outcome, said.Replied])
 def test_a_submission_outlasts_its_shard(
     tmp_path: Path, monkeypatch: Patch, moment: type, for_s: float | None
 ) -> None:
@@ -104,7 +106,7 @@ def test_a_submission_outlasts_its_shard(
 
 
 @BLOWS
-@pytest.mark.parametrize("moment", [said.AskRepair, said.Outcome])
+@pytest.mark.parametrize("moment", [said.AskRepair, Outcome])
 def test_a_repair_outlasts_its_shard(
     tmp_path: Path, monkeypatch: Patch, moment: type, for_s: float | None
 ) -> None:

@@ -11,10 +11,10 @@ from overfly.dtn.proofs import Warrantor
 from overfly.dtn.signatures import DUPLICATES_EVERY_S, LIFETIME_S, Signer, satellite_key
 from overfly.ground.network.messages import Downlinked
 from overfly.model import codec
-from overfly.model.bundles import ControlBundle
-from overfly.model.fleet import GROUND
+from overfly.model.fleets.fleet import GROUND
 from overfly.model.identity import JobId
-from overfly.model.messages import (
+from overfly.model.messaging.bundles import ControlBundle
+from overfly.model.messaging.messages import (
     EndJobs,
     MissedContact,
     Telemetry,

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from overfly.model.principal import FIRST_OPERATOR
+from overfly.model.calls.principal import FIRST_OPERATOR
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_quotas import Services
 

@@ -6,15 +6,15 @@ from statistics import median
 
 import pytest
 
-from overfly.ground.sequencer.committer import Committer
+from overfly.ground.sequencer.booking.committer import Committer
+from overfly.model.calls.principal import FIRST_OPERATOR
 from overfly.model.errors import Unavailable
-from overfly.model.fleet_file import load_fleet
+from overfly.model.fleets.fleet_file import load_fleet
 from overfly.model.future import Future
-from overfly.model.job import Quote
-from overfly.model.plan import PlanChange, PlanRequest
+from overfly.model.jobs.job import Quote
+from overfly.model.jobs.plan import PlanChange, PlanRequest
+from overfly.model.jobs.refusals import Obstacle, Refusal
 from overfly.model.policy import QueuePolicy
-from overfly.model.principal import FIRST_OPERATOR
-from overfly.model.refusals import Obstacle, Refusal
 from overfly.model.timeouts import FROZEN_WALL_S, LEADER_WALL_S, PATIENCE_WALL_S
 from overfly.simulation import planners, records
 from overfly.simulation.planners import SimulatedPlanners

@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from overfly.model.variation import Variation
+from overfly.model.fleets.variation import Variation
 from tests.simulation.stage import Stage, chain, job
 from tests.swarm.fleets import ALL_SHAPES, SHAPES, Shape
 

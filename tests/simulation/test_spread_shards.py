@@ -8,11 +8,13 @@ import pytest
 from overfly.dtn.signatures import Signer
 from overfly.ground.network.messages import Downlinked, decode
 from overfly.ground.records.schema import SEATS
-from overfly.ground.sequencer.reports import JobReports
+from overfly.ground.sequencer.sharding.reports import JobReports
 from overfly.ground.stream import messages as said
+from overfly.ground.stream.admission import Call
+from overfly.ground.stream.requests import Outcome, Verdict
 from overfly.ground.uplink import Uplinks
 from overfly.model.future import Future
-from overfly.model.messages import Execute
+from overfly.model.messaging.messages import Execute
 from overfly.model.timeouts import HUNG_WALL_S, PATIENCE_WALL_S
 from overfly.simulation.machine import Machine
 from overfly.simulation.shards import SimulatedStream
@@ -91,7 +93,7 @@ def test_a_shard_whose_site_was_out_of_reach_can_change_nothing(
 
 
 @BLOWS
-@pytest.mark.parametrize("moment", [said.Call, said.Verdict, said.Outcome, said.Replied])
+@pytest.mark.parametrize("moment", [Call, Verdict, Outcome, said.Replied])
 def test_a_submission_outlasts_its_sequencer(
     tmp_path: Path, monkeypatch: Patch, moment: type, kind: Kind
 ) -> None:
@@ -101,7 +103,7 @@ def test_a_submission_outlasts_its_sequencer(
 
 
 @BLOWS
-@pytest.mark.parametrize("moment", [said.AskRepair, said.Outcome])
+@pytest.mark.parametrize("moment", [said.AskRepair, Outcome])
 def test_a_repair_outlasts_its_sequencer(
     tmp_path: Path, monkeypatch: Patch, moment: type, kind: Kind
 ) -> None:

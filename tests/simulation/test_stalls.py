@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from overfly.ground.network.messages import Forward
-from overfly.model.plan import Output
+from overfly.model.jobs.plan import Output
 from overfly.runtime.node.ports import store_deadline_s
 from overfly.satellite.core import SatelliteCore
 from tests.pieces import cut

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from overfly.ground.network.messages import BookedPasses
-from overfly.model.contact import Contact
+from overfly.model.fleets.contact import Contact
 from overfly.simulation.disk import MemoryDisk
 from tests.new_orbits import Shift
 from tests.simulation.stage import Stage, chain

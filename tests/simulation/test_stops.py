@@ -9,17 +9,17 @@ from msgspec.structs import replace
 
 from overfly.contacts.notices import Notice
 from overfly.dtn.almanac_keeper import AlmanacKeeper
-from overfly.ground.fleet.updates import Outlook, Update
+from overfly.ground.fleet.updates import FleetUpdates, Update
 from overfly.ground.fleet.version_records import first_orbits_entry, writes_for
+from overfly.ground.records.audit_log import search
 from overfly.ground.records.schema import VERSION
-from overfly.ground.records.trail import search
-from overfly.ground.sequencer.preparation import Preparation
-from overfly.model.almanac import Almanac, FleetVersion
-from overfly.model.file_description import CHECKSUM, OF_NAMED_FILES
-from overfly.model.fleet import Fleet
+from overfly.ground.sequencer.fleet_versions.preparation import Preparation
+from overfly.model.calls.audit_log import TrailQuery
+from overfly.model.fleets.almanac import Almanac, FleetVersion
+from overfly.model.fleets.file_description import CHECKSUM, OF_NAMED_FILES
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.roster import RosterChange
 from overfly.model.future import Future, spawn
-from overfly.model.roster import RosterChange
-from overfly.model.trail import TrailQuery
 from tests.new_orbits import Shift
 from tests.simulation.stage import Stage, chain
 from tests.simulation.starts import (
@@ -70,7 +70,7 @@ def test_fresh_orbits_outlast_an_upgrade_whose_file_has_other_nodes(
     flight = Flight(tmp_path)
     old = replace(flight.world.fleet.first, satellites=flight.world.fleet.first.satellites[:-1])
     if not is_triggered:
-        flight.world.cluster.commit({}, first_orbits_entry(Outlook(old, Almanac())), ())
+        flight.world.cluster.commit({}, first_orbits_entry(FleetUpdates(old, Almanac())), ())
     change_from(flight, old, replace(flight.draft(0, 0, 0.01), number=2))
     assert flight.degrees(0, 50_000) == [0.01]
 
@@ -103,7 +103,7 @@ def test_elements_of_a_later_epoch_that_come_with_the_upgrade_hold(tmp_path: Pat
 def test_an_upgrade_alone_brings_back_nothing_that_an_earlier_stop_has_ended(tmp_path: Path) -> None:
     flight = Flight(tmp_path)
     new = flight.world.fleet.first
-    old = Outlook(replace(new, satellites=new.satellites[:-1]), Almanac())
+    old = FleetUpdates(replace(new, satellites=new.satellites[:-1]), Almanac())
     ended = replace(flight.draft(0, 0, 0.01), number=2, nodes=RosterChange(leaving=("s-001",)))
     flight.world.cluster.commit({}, *writes_for(old, old._replace(almanac=Almanac([ended]))))
     start_on(flight, described(new))
@@ -148,7 +148,7 @@ def test_each_change_of_the_file_between_starts_is_in_the_trail_once(tmp_path: P
 def retire_under(flight: Flight, file: Fleet, node: str) -> None:
     """Restart after a stop, with the records of a fleet that ran on `file` until `node` had retired."""
     retirement = FleetVersion.of(2, 0, 0, (), nodes=RosterChange(leaving=(node,)))
-    flight.world.cluster.commit({}, first_orbits_entry(Outlook(file, Almanac())), ())
+    flight.world.cluster.commit({}, first_orbits_entry(FleetUpdates(file, Almanac())), ())
     change_from(flight, file, replace(retirement, settled_s=0.0), replace(flight.draft(0, 0, 0.01), number=3))
     flight.restart()
 
@@ -179,8 +179,8 @@ def after_a_stop_that_drops_a_station(folder: Path, ahead_s: float, *, is_upgrad
     stage.run(600)
     new, (moved,) = stage.world.fleet.first, stage.world.contacts.almanac.versions
     old = replace(new, stations=(*new.stations, replace(new.stations[0], name="gone", control=False)))
-    before = Outlook(old, Almanac([moved]))
-    put = writes_for(Outlook(old, Almanac()), before)[0] | first_orbits_entry(before)
+    before = FleetUpdates(old, Almanac([moved]))
+    put = writes_for(FleetUpdates(old, Almanac()), before)[0] | first_orbits_entry(before)
     stage.world.cluster.commit({}, put, [entry.key for entry in stage.world.cluster.changed(VERSION, 0)])
     for machine in map(stage.world.machines.get, names):
         AlmanacKeeper(machine, old, Almanac([moved])).keep()
@@ -278,7 +278,7 @@ def test_a_file_that_a_later_one_has_replaced_is_refused(tmp_path: Path) -> None
 def test_fresh_elements_in_a_stops_file_leave_a_planned_burn(tmp_path: Path) -> None:
     flight = Flight(tmp_path)
     satellite, *others = (new := flight.world.fleet.first).satellites
-    old = Outlook(replace(new, satellites=(replace(satellite, raan_deg=77), *others)), Almanac())
+    old = FleetUpdates(replace(new, satellites=(replace(satellite, raan_deg=77), *others)), Almanac())
     planned, _ = old.updated(Update(flight.draft(0, 0, 0.01), 0, (flight.draft(0, 30_000, 5),)), 0, 0)
     flight.world.cluster.commit({}, first_orbits_entry(planned), ())
     change_from(flight, old.fleet, *planned.almanac.versions)

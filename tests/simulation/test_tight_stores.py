@@ -5,9 +5,9 @@ from pathlib import Path
 import pytest
 
 from overfly.dtn.signatures import Signer
-from overfly.model.plan import Output, Reservations, Task
+from overfly.model.jobs.plan import Output, Reservations, Task
+from overfly.model.jobs.refusals import Obstacle, Refusal
 from overfly.model.policy import RepairPolicy
-from overfly.model.refusals import Obstacle, Refusal
 from overfly.planning.planner import Planner
 from overfly.satellite.core import SatelliteCore
 from overfly.workloads.faults import Fault

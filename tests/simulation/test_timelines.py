@@ -12,9 +12,9 @@ from msgspec.structs import replace
 from overfly.ground.records.schema import VERSION
 from overfly.ground.records.writer import FencedWriter
 from overfly.model import codec
-from overfly.model.almanac import Almanac, FleetVersion, Manoeuvre, OrbitsChanged, basis_of
 from overfly.model.errors import Unavailable
-from overfly.model.roster import RosterChange
+from overfly.model.fleets.almanac import Almanac, FleetVersion, Manoeuvre, OrbitsChanged, basis_of
+from overfly.model.fleets.roster import RosterChange
 from tests.new_orbits import Shift
 from tests.simulation.stage import Stage, chain
 from tests.simulation.starts import start_on

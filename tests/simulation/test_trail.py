@@ -5,10 +5,10 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from overfly.model import trail
-from overfly.model.outage import PlannedOutage
-from overfly.model.principal import Principal
-from overfly.model.trail import TrailEntry, TrailQuery
+from overfly.model.calls import audit_log as trail
+from overfly.model.calls.audit_log import TrailEntry, TrailQuery
+from overfly.model.calls.principal import Principal
+from overfly.model.operations.outage import PlannedOutage
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_outages import answer, service
 

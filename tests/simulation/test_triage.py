@@ -8,11 +8,11 @@ from overfly.ground.jobs.actions import RequestPlan, Terms
 from overfly.ground.jobs.events import NodeChanged
 from overfly.ground.jobs.replanning import Replanner
 from overfly.ground.network.stations import Unread
-from overfly.ground.sequencer.committer import Committer
-from overfly.ground.sequencer.triage import Priority
-from overfly.model.job_format import parse_job
-from overfly.model.plan import PlanRequest
-from overfly.model.principal import FIRST_OPERATOR
+from overfly.ground.sequencer.booking.committer import Committer
+from overfly.ground.sequencer.booking.triage import Priority
+from overfly.model.calls.principal import FIRST_OPERATOR
+from overfly.model.jobs.job_format import parse_job
+from overfly.model.jobs.plan import PlanRequest
 from tests.simulation.stage import chain
 from tests.simulation.test_quotas import Services, outcomes
 

@@ -7,8 +7,8 @@ import pytest
 from overfly.dtn.custody import Custody
 from overfly.ground.sequencer.admission.intake import Intake
 from overfly.ground.sequencer.admission.limits import Busy
-from overfly.model.bundles import DataBundle
-from overfly.model.variation import Variation
+from overfly.model.fleets.variation import Variation
+from overfly.model.messaging.bundles import DataBundle
 from tests.simulation.stage import Stage, chain, job
 from tests.simulation.test_setbacks import naming, submit
 

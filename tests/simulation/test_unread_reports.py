@@ -9,7 +9,7 @@ from overfly.ground.jobs.commands import Commands
 from overfly.ground.network import messages as msg
 from overfly.ground.network.membership import Unread
 from overfly.ground.uplink import Uplinks
-from overfly.model.messages import Execute
+from overfly.model.messaging.messages import Execute
 from overfly.model.timeouts import CALL_WALL_S
 from tests.simulation.stage import Stage, chain
 

@@ -8,7 +8,7 @@ from rasterio.errors import RasterioIOError
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.imaging import imager
 from overfly.imaging.imagery import Imagery
-from overfly.model import fleet
+from overfly.model.fleets import fleet
 from overfly.model.ports import call_next_turn
 from overfly.satellite import spool
 from tests.imaging.scenes import FARMLAND

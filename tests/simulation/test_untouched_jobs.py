@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from overfly.model.variation import EXACT, Variation
+from overfly.model.fleets.variation import EXACT, Variation
 from overfly.orbits.sky import Sky
 from overfly.runtime.node.gauge import FileGauge
 from overfly.satellite.battery import Battery

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from overfly.audit.check import check
 from overfly.contacts.plan import ContactPlan
-from overfly.model.job_format import MAX_STEPS
-from overfly.model.refusals import Refusal
+from overfly.model.jobs.job_format import MAX_STEPS
+from overfly.model.jobs.refusals import Refusal
 from overfly.simulation.run import simulate
 from overfly.workloads.faults import Fault
 from overfly.workloads.scenario import Scenario

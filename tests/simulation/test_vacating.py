@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from overfly.ground.records.schema import VACATING
-from overfly.model.messages import EndJobs, Telecommand
+from overfly.model.messaging.messages import EndJobs, Telecommand
 from overfly.satellite.worker import Worker
 from tests.simulation.stage import Stage, chain
 

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from overfly.model.variation import Variation
+from overfly.model.fleets.variation import Variation
 from tests.simulation.stage import Stage, chain, job
 from tests.simulation.test_outages import take_out
 from tests.swarm.fleets import ALL_SHAPES, SHAPES
@@ -56,7 +56,7 @@ def test_an_output_that_is_larger_than_booked_never_overfills_a_store(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, kind: str
 ) -> None:
     if kind == "store_full":  # A step that runs again has its real size booked.
-        monkeypatch.setattr("overfly.model.fleet.Fleet.has_outgrown", lambda *_: False)
+        monkeypatch.setattr("overfly.model.fleets.fleet.Fleet.has_outgrown", lambda *_: False)
     stage = Stage(tmp_path, *map(chain, "abcdef"), shape="tight", variation=Variation(1, output_size=(3, 3)))
     assert stage.keeps_every_promise().figures["saved_outputs_lost"] == 0
     assert stage.all("failure", kind=kind)

@@ -11,7 +11,7 @@ from typer.testing import CliRunner
 
 from overfly.cli.app import app
 from overfly.contacts.plan import ContactPlan
-from overfly.model.fleet_file import load_fleet
+from overfly.model.fleets.fleet_file import load_fleet
 from overfly.studies import run_study
 from overfly.studies.paper import plan_on_paper, plan_workload
 from overfly.studies.study import read_study

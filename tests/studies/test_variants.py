@@ -7,8 +7,8 @@ import numpy as np
 import pytest
 
 from overfly.model.errors import InputError
-from overfly.model.fleet_file import load_fleet
-from overfly.model.variation import Variation
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.fleets.variation import Variation
 from overfly.orbits.ephemeris import Propagator
 from overfly.studies.inputs import resample
 from overfly.studies.store import RunStore

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from overfly.ground.records.schema import LIVE, decode_live
-from overfly.model.plan import Output
+from overfly.model.jobs.plan import Output
 from overfly.satellite.core import SatelliteCore
 from overfly.simulation.world import World
 

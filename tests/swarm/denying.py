@@ -10,7 +10,7 @@ from typing import Any
 import msgspec
 
 from overfly.model.future import spawn
-from overfly.model.schedule import Activity, DeniedPass, Schedules, date_at
+from overfly.model.operations.schedule import Activity, DeniedPass, Schedules, date_at
 from overfly.workloads.faults import Fault
 from tests.swarm.trial import Event, Outcome, Trial
 

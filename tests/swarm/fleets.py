@@ -5,8 +5,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from overfly.contacts.plan import ContactPlan
-from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import parse_fleet
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.fleet_file import parse_fleet
 
 _PLACES = (
     ("svalbard", 78.23, 15.41),

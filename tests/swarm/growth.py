@@ -24,6 +24,6 @@ def grown(fragments: int) -> Iterator[None]:
 
     with (
         patch.object(Imager, "compute", grow),
-        patch("overfly.model.real_sizes.bundle_bytes", lambda _: 4 * _FRAGMENT_BYTES),
+        patch("overfly.model.messaging.real_sizes.bundle_bytes", lambda _: 4 * _FRAGMENT_BYTES),
     ):
         yield

@@ -28,9 +28,9 @@ from overfly.ground.records.schema import (
     head_of,
 )
 from overfly.ground.site import SiteCore
-from overfly.model.fleet import Fleet, Variant
-from overfly.model.job import UNDER_WAY, JobRecord
-from overfly.model.plan import Reservations
+from overfly.model.fleets.fleet import Fleet, Variant
+from overfly.model.jobs.job import UNDER_WAY, JobRecord
+from overfly.model.jobs.plan import Reservations
 from overfly.model.ports import PIECES
 from overfly.resources.ledger import Ledger
 from overfly.resources.timelines import FLAGS, SUNK

@@ -25,9 +25,9 @@ from overfly.dtn.store import Store
 from overfly.dtn.wire.bundles import Codec, WireError
 from overfly.ground.network import messages as msg
 from overfly.ground.station import StationCore
-from overfly.model.bundles import Bundle, ControlBundle, DataBundle, Piece
-from overfly.model.fleet import GROUND
-from overfly.model.messages import Holding, decode_telemetry, encode
+from overfly.model.fleets.fleet import GROUND
+from overfly.model.messaging.bundles import Bundle, ControlBundle, DataBundle, Piece
+from overfly.model.messaging.messages import Holding, decode_telemetry, encode
 from tests.pieces import WARRANTOR
 from tests.simulation.stage import Stage, chain, diamond
 

@@ -19,10 +19,10 @@ from overfly.ground.products.parts import parts_of, products_in
 from overfly.ground.products.tenancy import LOOK_WALL_S, SETTLE_WALL_S
 from overfly.ground.records.schema import EXPIRY, HEAD, TOMBSTONE, head_of, policy_of
 from overfly.ground.site import SiteCore
-from overfly.model.expiry import ExpiryChange, Horizon
+from overfly.model.calls.principal import FIRST_OPERATOR
 from overfly.model.future import Future
-from overfly.model.job import Answer
-from overfly.model.principal import FIRST_OPERATOR
+from overfly.model.jobs.expiry import ExpiryChange, Horizon
+from overfly.model.jobs.job import Answer
 from overfly.model.timeouts import FROZEN_WALL_S
 from overfly.runs.calls import Call
 from overfly.workloads.faults import Fault

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from unittest.mock import patch
 
 from overfly.ground.network.first_try import ThisTry
-from overfly.model.variation import EXACT, Variation
+from overfly.model.fleets.variation import EXACT, Variation
 from overfly.simulation.noise import Noise
 from overfly.simulation.run import infrequent_gc
 from overfly.simulation.timeline import NOMINAL_SPEED

@@ -9,6 +9,8 @@ from typing import Any
 from unittest.mock import patch
 
 from overfly.ground.stream import messages as said
+from overfly.ground.stream.admission import Call
+from overfly.ground.stream.requests import Outcome, Verdict
 from overfly.model.codec import Message
 from overfly.simulation.shards import SimulatedShard, SimulatedStream
 from overfly.workloads.faults import Fault
@@ -18,13 +20,13 @@ SPAN_S = 7200
 DELAYS_WALL_S = (0.0002, 0.002, 0.002, 0.02)
 FREEZES_WALL_S = (0.1, 0.6, 1.5, 2.5, 10, 60)
 MOMENTS = (
-    said.Outcome,
+    Outcome,
     said.Move,
     said.Hold,
     said.AskRepair,
-    said.Verdict,
+    Verdict,
     said.Inherited,
-    said.Call,
+    Call,
     said.Replied,
 )
 """A shard may be struck just as one of these is sent to it."""

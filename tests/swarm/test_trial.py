@@ -10,7 +10,7 @@ from overfly.audit.record import read_record
 from overfly.audit.service import was_given_up
 from overfly.ground.jobs.collection import Collection
 from overfly.ground.jobs.setbacks import Setbacks
-from overfly.ground.sequencer.draining import Draining
+from overfly.ground.sequencer.fleet_versions.draining import Draining
 from overfly.simulation.noise import Noise
 from overfly.simulation.terrestrial import Cut
 from overfly.workloads.faults import Fault

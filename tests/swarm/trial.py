@@ -19,10 +19,10 @@ from msgspec.structs import replace
 from overfly.audit.check import check
 from overfly.audit.verdict import Rule
 from overfly.ground.records.schema import LEADER, LIVE, decode_live
-from overfly.model.almanac import FleetVersion
-from overfly.model.job import JobRecord
-from overfly.model.plan import Plan, PlanRequest
-from overfly.model.variation import EXACT, Variation
+from overfly.model.fleets.almanac import FleetVersion
+from overfly.model.fleets.variation import EXACT, Variation
+from overfly.model.jobs.job import JobRecord
+from overfly.model.jobs.plan import Plan, PlanRequest
 from overfly.runs.record import FAULTS
 from overfly.simulation.noise import Noise
 from overfly.simulation.run import STRIDE_S, Simulation

@@ -10,7 +10,7 @@ from unittest.mock import patch
 
 from overfly.ground.site import shard_core, site_core, station_core
 from overfly.model.future import Future
-from overfly.model.messages import SKEW_S
+from overfly.model.messaging.messages import SKEW_S
 from overfly.model.ports import Computer
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.machine import Machine

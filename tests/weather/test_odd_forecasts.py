@@ -7,8 +7,8 @@ from itertools import product
 
 import numpy as np
 
-from overfly.model.cloud_forecast import CloudForecast, Grid
 from overfly.model.errors import InputError
+from overfly.model.operations.cloud_forecast import CloudForecast, Grid
 from overfly.weather.gridded import cover_of
 
 DAY_S = 86_400

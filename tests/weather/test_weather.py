@@ -10,8 +10,8 @@ from overfly.imaging.encoding import decode, encode
 from overfly.imaging.imager import Imager, check_ops, cloud_in
 from overfly.imaging.raster import Shot
 from overfly.model.errors import InputError, OverflyError, SceneUnreadable
-from overfly.model.fleet import Fleet, Weather
-from overfly.model.fleet_file import copy_fleet, load_fleet
+from overfly.model.fleets.fleet import Fleet, Weather
+from overfly.model.fleets.fleet_file import copy_fleet, load_fleet
 from overfly.runtime.same_world import describe_world
 from overfly.weather.forecast import Forecast
 from overfly.weather.truth import SeededCover, cloud_cover

@@ -4,8 +4,8 @@ from pathlib import Path
 
 import pytest
 
-from overfly.model.job import CAPTURE
-from overfly.model.job_format import parse_job
+from overfly.model.jobs.job import CAPTURE
+from overfly.model.jobs.job_format import parse_job
 from overfly.orbits.light import start_of
 from overfly.workloads.workload import Submission, read_workload
 from tests.cli.test_commands import overfly

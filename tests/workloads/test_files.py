@@ -5,7 +5,7 @@ import json
 import pytest
 
 from overfly.model.errors import InputError
-from overfly.model.variation import EXACT, Variation
+from overfly.model.fleets.variation import EXACT, Variation
 from overfly.workloads.faults import read_faults, read_variation, write_faults
 from overfly.workloads.workload import Submission, read_workload, write_workload
 from tests.fleets import kestrel

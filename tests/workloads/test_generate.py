@@ -2,7 +2,7 @@ from collections import Counter
 
 import pytest
 
-from overfly.model.job_format import parse_job
+from overfly.model.jobs.job_format import parse_job
 from overfly.workloads.faults import read_faults, write_faults
 from overfly.workloads.generate import make_churn, make_workload
 from tests.fleets import kestrel

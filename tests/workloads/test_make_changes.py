@@ -4,9 +4,9 @@ from pathlib import Path
 
 import pytest
 
-from overfly.model.almanac import Almanac
 from overfly.model.errors import InputError
-from overfly.model.fleet_file import load_fleet
+from overfly.model.fleets.almanac import Almanac
+from overfly.model.fleets.fleet_file import load_fleet
 from overfly.workloads.changes import read_changes, versions_of
 from overfly.workloads.make_changes import Happenings, write_changes
 from tests.fleets import SMALL, small

@@ -15,29 +15,29 @@ from fastapi.exceptions import RequestValidationError
 from starlette.exceptions import HTTPException
 from starlette.types import ASGIApp, Receive, Scope, Send
 
-from overfly.api.access import guard, guard_again, no_valid_token, token_routes
-from overfly.api.batches import Batches, batch_routes
-from overfly.api.changes import change_routes
-from overfly.api.confirmations import with_confirmations
-from overfly.api.cursors import Cursors
 from overfly.api.description import described_app
-from overfly.api.haste import with_haste_curbed
-from overfly.api.jobs import job_routes
-from overfly.api.limits import replaying, with_limits
-from overfly.api.links import link_routes, with_links
-from overfly.api.lists import list_routes
-from overfly.api.loss import ACCEPT_LOSS, witnessed
-from overfly.api.pacing import with_pacing
-from overfly.api.products import product_routes
+from overfly.api.guards.access import guard, guard_again, no_valid_token, token_routes
+from overfly.api.guards.confirmations import with_confirmations
+from overfly.api.guards.haste import with_haste_curbed
+from overfly.api.guards.limits import replaying, with_limits
+from overfly.api.guards.pacing import with_pacing
+from overfly.api.guards.returns import with_returns
+from overfly.api.guards.sessions import with_sessions
+from overfly.api.jobs.batches import Batches, batch_routes
+from overfly.api.jobs.changes import change_routes
+from overfly.api.jobs.cursors import Cursors
+from overfly.api.jobs.lists import list_routes
+from overfly.api.jobs.single import job_routes
+from overfly.api.jobs.statuses import with_statuses
+from overfly.api.operations.loss import ACCEPT_LOSS, witnessed
+from overfly.api.products.items import product_routes
+from overfly.api.products.links import link_routes, with_links
 from overfly.api.public import public_pages
 from overfly.api.replies import as_json
-from overfly.api.returns import with_returns
-from overfly.api.sessions import with_sessions
 from overfly.api.stapi import with_stapi
-from overfly.api.statuses import with_statuses
 from overfly.ground.service.jobs import JobService
 from overfly.model.errors import NO_SUCH_PAGE
-from overfly.model.job import JobRecord
+from overfly.model.jobs.job import JobRecord
 from overfly.model.ports import Records
 from overfly.security.rejections import Rejections
 from overfly.security.tokens import Revoked, Tokens

@@ -13,7 +13,7 @@ from starlette.types import ASGIApp, Message, Scope
 
 from overfly.ground.network.calls import UNSURE
 from overfly.model.codec import decode_json
-from overfly.model.job import ErrorBody
+from overfly.model.jobs.job import ErrorBody
 from overfly.model.timeouts import BEAT_WALL_S, FROZEN_WALL_S, HUNG_WALL_S
 
 WINDOW = 16

@@ -18,14 +18,14 @@ from typing import TypedDict
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from overfly.aio.rpc import Channel
-from overfly.api.fair_starts import FairStarts
+from overfly.api.guards.fair_starts import FairStarts
+from overfly.api.guards.tries import LEFT
+from overfly.api.guards.waiting import HAS_LEFT, HEARS, IS_WAITING
 from overfly.api.replies import respond
-from overfly.api.tries import LEFT
-from overfly.api.waiting import HAS_LEFT, HEARS, IS_WAITING
 from overfly.ground.network.calls import UNSURE
+from overfly.model.calls.principal import Principal
 from overfly.model.future import Future
-from overfly.model.principal import Principal
-from overfly.model.rehearsal import Rehearsed
+from overfly.model.jobs.rehearsal import Rehearsed
 from overfly.model.timeouts import LEADER_WALL_S, POLL_WALL_S
 
 _DISCONNECT = "http.disconnect"

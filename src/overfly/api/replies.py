@@ -11,11 +11,11 @@ from starlette.exceptions import HTTPException
 from starlette.requests import ClientDisconnect
 from starlette.types import Message
 
-from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError, NotFound, Outdated, Refused, Unavailable
-from overfly.model.fields import suggestion
-from overfly.model.job import Answer, ErrorBody
-from overfly.model.job_format import MAX_VALUES, product_type
+from overfly.model.inputs.decoding import UNDECODABLE
+from overfly.model.inputs.fields import suggestion
+from overfly.model.jobs.job import Answer, ErrorBody
+from overfly.model.jobs.job_format import MAX_VALUES, product_type
 
 STREAM_HEADERS = {"Cache-Control": "no-store", "X-Accel-Buffering": "no"}
 """These tell a proxy to pass each part of an answer on at once."""

@@ -22,11 +22,11 @@ from uvicorn._types import ASGI3Application
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol, RequestResponseCycle
 from uvicorn.server import ServerState
 
-from overfly.api.access import ON_TOKEN, STAPI
+from overfly.api.guards.access import ON_TOKEN, STAPI
+from overfly.api.guards.waiting import HAS_LEFT, HEARS, IS_WAITING, Line
 from overfly.api.replies import BODY_BYTES, PART_BYTES, in_parts, too_large
-from overfly.api.waiting import HAS_LEFT, HEARS, IS_WAITING, Line
-from overfly.model.batch import BATCH_BYTES, BATCHES
-from overfly.model.new_orbits import ORBITS, ORBITS_BYTES
+from overfly.model.calls.batch import BATCH_BYTES, BATCHES
+from overfly.model.fleets.new_orbits import ORBITS, ORBITS_BYTES
 from overfly.model.timeouts import FROZEN_WALL_S, HUNG_WALL_S, ROUND_WALL_S, STUCK_WALL_S
 from overfly.security.connections import ConnectionLimit, accept_for_ever, within_files
 from overfly.security.identity import Identity

@@ -9,7 +9,7 @@ from overfly.audit.job_log import ANSWERED, ENDINGS, JobLog, status_shown
 from overfly.audit.removals import removable_s
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
-from overfly.model.job_format import fingerprint
+from overfly.model.jobs.job_format import fingerprint
 
 _UNKNOWN = (None, 503)
 _CODES = {"submit": ANSWERED, "status": (200, 404), "product": (200, 404, 409), "cancel": (200, 404, 409)}

@@ -25,7 +25,7 @@ from overfly.audit.status import check_status
 from overfly.audit.stores import Stores
 from overfly.audit.tolerance import SIZE_MB
 from overfly.audit.verdict import Rule
-from overfly.model.job import DOWNLINK, Job
+from overfly.model.jobs.job import DOWNLINK, Job
 
 T = TypeVar("T")
 

@@ -32,7 +32,7 @@ from overfly.audit.tolerance import SKEW_S
 from overfly.audit.variation import KINDS, variation_objection
 from overfly.audit.word_of_end import WordOfEnd
 from overfly.imaging.registry import BUILT_IN
-from overfly.model.job import CAPTURE, DOWNLINK
+from overfly.model.jobs.job import CAPTURE, DOWNLINK
 
 CHANGES = {ORBIT_CHANGED: orbit_objection, PASS_DENIED: denial_objection}
 SPECIFIC = KINDS | {*CHANGES, *TAKINGS}

@@ -15,7 +15,7 @@ from overfly.audit.products import shot_of
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
 from overfly.imaging.imager import Imager
-from overfly.model.job import Job
+from overfly.model.jobs.job import Job
 
 
 def cloudy_looks(audit: Audit, log: JobLog) -> list[tuple[Failure, Captured]]:

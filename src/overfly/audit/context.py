@@ -16,10 +16,10 @@ from overfly.audit.record import Contact, Record
 from overfly.audit.room import Room
 from overfly.audit.tolerance import Tolerance
 from overfly.audit.verdict import Rule, Verdict
-from overfly.model.almanac import Almanac
-from overfly.model.fleet import Capabilities
-from overfly.model.job import Job, Step
-from overfly.model.job_format import duration_s, output_sizes_mb
+from overfly.model.fleets.almanac import Almanac
+from overfly.model.fleets.fleet import Capabilities
+from overfly.model.jobs.job import Job, Step
+from overfly.model.jobs.job_format import duration_s, output_sizes_mb
 from overfly.workloads.workload import run_limit_s
 
 

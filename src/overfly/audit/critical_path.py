@@ -16,8 +16,8 @@ from typing import NamedTuple
 from overfly.audit.events import Booked, Captured, Computed, Delivered, Kept, Ordered, Output, Stored
 from overfly.audit.job_log import JobLog
 from overfly.audit.tolerance import SIZE_MB, SKEW_S
-from overfly.model.fleet import Fleet
-from overfly.model.latency import PARTS, Part
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.operations.latency import PARTS, Part
 
 
 class Leg(NamedTuple):

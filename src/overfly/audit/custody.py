@@ -17,7 +17,7 @@ from overfly.audit.record import Contact
 from overfly.audit.standstills import standstill_s
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
-from overfly.model.job import Job
+from overfly.model.jobs.job import Job
 
 EXPIRY_S = 6 * 3600
 """Nothing in orbit is needed this long after its job's deadline."""

@@ -14,8 +14,8 @@ from typing import Literal, NamedTuple, TypeVar, get_args
 import msgspec
 from msgspec import Struct, field
 
-from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
+from overfly.model.inputs.decoding import UNDECODABLE
 
 T = TypeVar("T")
 

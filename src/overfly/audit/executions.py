@@ -16,8 +16,8 @@ from overfly.audit.job_log import JobLog
 from overfly.audit.outages import KILLS, STOPS
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
-from overfly.model.fleet import Camera
-from overfly.model.job import CAPTURE, Job, Step
+from overfly.model.fleets.fleet import Camera
+from overfly.model.jobs.job import CAPTURE, Job, Step
 
 _SUN_MODEL_DEG = 0.05
 """The tolerance on the Sun's elevation. Two correct formulas for the Sun's position differ by less than this."""

@@ -14,7 +14,7 @@ from overfly.audit.outages import Outage
 from overfly.audit.overruns import overran
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Figure, Rule
-from overfly.model.job import CAPTURE, Job
+from overfly.model.jobs.job import CAPTURE, Job
 
 Figures = dict[str, Figure]
 

@@ -19,8 +19,8 @@ from overfly.audit.geometry import SPHERE_KM, Floats, Orbits, angle_deg, ground_
 from overfly.audit.job_log import JobLog
 from overfly.audit.outages import KILLS
 from overfly.audit.verdict import Rule
-from overfly.model.fleet import Camera, Power
-from overfly.model.job import Step
+from overfly.model.fleets.fleet import Camera, Power
+from overfly.model.jobs.job import Step
 
 _ROUNDING_S = 0.01
 """Both ends of a turn are read from one clock, so they differ from the truth only by how the log rounds them."""

@@ -12,9 +12,9 @@ import numpy as np
 from numpy.typing import NDArray
 from sgp4.api import WGS72, Satrec
 
-from overfly.model.almanac import FIRST_VERSION, FleetVersion
-from overfly.model.fleet import Elements, Fleet
-from overfly.model.timeline import unpack
+from overfly.model.fleets.almanac import FIRST_VERSION, FleetVersion
+from overfly.model.fleets.fleet import Elements, Fleet
+from overfly.model.fleets.timeline import unpack
 
 Floats = NDArray[np.float64]
 Ints = NDArray[np.int64]

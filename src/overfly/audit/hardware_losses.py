@@ -12,8 +12,8 @@ from overfly.audit.context import Audit
 from overfly.audit.events import Booked, Captured, Computed, Failure, Lost
 from overfly.audit.job_log import JobLog
 from overfly.audit.orbit_losses import OrbitLosses
-from overfly.model.almanac import FleetVersion
-from overfly.model.job import CAPTURE
+from overfly.model.fleets.almanac import FleetVersion
+from overfly.model.jobs.job import CAPTURE
 
 
 class HardwareLosses:

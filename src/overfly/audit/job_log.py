@@ -21,8 +21,8 @@ from overfly.audit.events import (
 from overfly.audit.record import Record
 from overfly.audit.tolerance import SKEW_S
 from overfly.model.errors import InputError
-from overfly.model.job import DOWNLINK, Job
-from overfly.model.job_format import parse_job
+from overfly.model.jobs.job import DOWNLINK, Job
+from overfly.model.jobs.job_format import parse_job
 
 E = TypeVar("E", bound=JobEvent)
 

@@ -7,7 +7,7 @@ from overfly.audit.job_log import JobLog
 from overfly.audit.orbit_losses import OrbitLosses
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
-from overfly.model.almanac import FleetVersion
+from overfly.model.fleets.almanac import FleetVersion
 
 ORBIT_CHANGED = "orbit_changed"
 

@@ -15,8 +15,8 @@ from overfly.audit.events import Booked, Lost
 from overfly.audit.geometry import Floats, angle_deg, distance_km, grazing_km, ground_points
 from overfly.audit.job_log import JobLog
 from overfly.audit.tolerance import SKEW_S
-from overfly.model.almanac import FIRST_VERSION, FleetVersion
-from overfly.model.job import CAPTURE
+from overfly.model.fleets.almanac import FIRST_VERSION, FleetVersion
+from overfly.model.jobs.job import CAPTURE
 
 _CROSSLINK_MARGIN_KM = 1.2
 _RANGE_MARGIN_SHARE = 0.00023

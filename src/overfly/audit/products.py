@@ -18,8 +18,8 @@ from overfly.audit.verdict import Rule
 from overfly.imaging.imager import Imager
 from overfly.imaging.raster import Shot
 from overfly.model.errors import OverflyError
-from overfly.model.fleet import Fleet
-from overfly.model.job import Job, Step
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job import Job, Step
 
 
 class _Recipe(NamedTuple):

@@ -40,13 +40,13 @@ from overfly.audit.events import (
     read_lines,
 )
 from overfly.audit.job_events import JobEvents
-from overfly.model.almanac import Almanac, FleetVersion
-from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
-from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import load_fleet
-from overfly.model.roster import RosterChange
-from overfly.model.variation import EXACT, Variation
+from overfly.model.fleets.almanac import Almanac, FleetVersion
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.fleets.roster import RosterChange
+from overfly.model.fleets.variation import EXACT, Variation
+from overfly.model.inputs.decoding import UNDECODABLE
 from overfly.processes.parallel import side_by_side
 from overfly.workloads import faults
 from overfly.workloads.changes import read_changes, versions_of

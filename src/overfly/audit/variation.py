@@ -14,8 +14,8 @@ from overfly.audit.events import Failure, Kept, Ordered
 from overfly.audit.holdings import usable_changes
 from overfly.audit.tolerance import SIZE_MB, SKEW_S
 from overfly.audit.verdict import Rule
-from overfly.model.job import CAPTURE, Job
-from overfly.model.job_format import output_sizes_mb
+from overfly.model.jobs.job import CAPTURE, Job
+from overfly.model.jobs.job_format import output_sizes_mb
 
 KINDS = frozenset({"slow_step", "large_output", "slow_contact"})
 

@@ -32,16 +32,16 @@ from msgspec import Struct
 from overfly.ground.estimation.outages import key_of
 from overfly.ground.records.schema import PAUSE
 from overfly.model import codec
-from overfly.model.backup import SavedJob, TokenHash
+from overfly.model.calls.audit_log import AnyEntry, records_of
+from overfly.model.calls.backup import SavedJob, TokenHash
 from overfly.model.codec import Extensible
 from overfly.model.errors import InputError, OverflyError
-from overfly.model.expiry import Horizon
+from overfly.model.fleets.numbering import Numbering
 from overfly.model.identity import FIRST_ERA, Era
-from overfly.model.job import Delivery, JobRecord
-from overfly.model.numbering import Numbering
-from overfly.model.outage import PlannedOutage
-from overfly.model.pause import Pause
-from overfly.model.trail import AnyEntry, records_of
+from overfly.model.jobs.expiry import Horizon
+from overfly.model.jobs.job import Delivery, JobRecord
+from overfly.model.operations.outage import PlannedOutage
+from overfly.model.operations.pause import Pause
 from overfly.runtime.durable import sync_folder, write_durably
 
 FORMAT = 2

@@ -15,10 +15,10 @@ from msgspec.structs import replace
 
 from overfly.backup.mention import Mention
 from overfly.ground.records.carrying_over import bare_record
-from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
-from overfly.model.expiry import Horizon
 from overfly.model.identity import FIRST_ERA, Era, JobId
+from overfly.model.inputs.decoding import UNDECODABLE
+from overfly.model.jobs.expiry import Horizon
 
 T = TypeVar("T")
 

@@ -10,8 +10,8 @@ from overfly.backup.folder import Backup
 from overfly.ground.records.families import Carried, after_restore
 from overfly.ground.records.schema import BACKED_UP, JOB, decode_record
 from overfly.model import codec
+from overfly.model.calls.audit_log import TOPICS, AnyEntry, count_key
 from overfly.model.identity import Era
-from overfly.model.trail import TOPICS, AnyEntry, count_key
 
 _MOST_SITES = 5
 """A fleet is taken to have had so many control sites, unless a backup of its last era says otherwise."""

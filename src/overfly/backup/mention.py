@@ -8,9 +8,9 @@ from msgspec import Struct
 from overfly.ground.records.carrying_over import bare_history
 from overfly.ground.records.schema import unpack
 from overfly.model.errors import InputError
-from overfly.model.history import JobHistory
 from overfly.model.identity import Era
-from overfly.model.job import JobRecord
+from overfly.model.jobs.history import JobHistory
+from overfly.model.jobs.job import JobRecord
 
 
 class Mention(Struct, frozen=True):

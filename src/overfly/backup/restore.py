@@ -44,16 +44,16 @@ from overfly.ground.records.archive import ArchivedJob, Segment, append_segment,
 from overfly.ground.records.archiver import SEGMENT_JOBS
 from overfly.ground.records.carrying_over import bare_history
 from overfly.ground.records.schema import BACKED_UP, HEAD, Head, digest_key, encode, pack
-from overfly.model.backup import SavedJob, TokenHash
-from overfly.model.endpoints import ENDPOINTS
+from overfly.model.calls.audit_log import Act, appending, records_of
+from overfly.model.calls.backup import SavedJob, TokenHash
+from overfly.model.calls.endpoints import ENDPOINTS
 from overfly.model.errors import InputError, OverflyError
-from overfly.model.fields import suggestion
-from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import load_fleet
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.fleet_file import load_fleet
 from overfly.model.identity import Era, next_era
+from overfly.model.inputs.fields import suggestion
 from overfly.model.inventory import Damaged
-from overfly.model.job import JobRecord
-from overfly.model.trail import Act, appending, records_of
+from overfly.model.jobs.job import JobRecord
 from overfly.runtime.cluster import credentials
 from overfly.runtime.cluster.host import host_folders, prepare_restored_host
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, write_first_copy

@@ -11,7 +11,7 @@ from pathlib import Path
 from overfly.contacts.notices import COMMITTED, Notice, NoticeFile
 from overfly.ground.fleet.file_record import Start, restore_on
 from overfly.ground.fleet.version_records import outlook_in
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.runtime.migrations.versions import upgraded_versions
 from overfly.runtime.same_world import describe_file, describe_world
 

@@ -24,11 +24,11 @@ from overfly.backup.survivors import Survivors
 from overfly.ground.records.carrying_over import bare_record, carried_over, is_own
 from overfly.ground.records.schema import pack
 from overfly.model.errors import InputError
-from overfly.model.expiry import DELETED, EXPIRED, Horizon
-from overfly.model.fleet import Fleet
-from overfly.model.history import JobHistory
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.identity import FIRST_ERA, Era, JobId
-from overfly.model.job import Delivery, JobRecord
+from overfly.model.jobs.expiry import DELETED, EXPIRED, Horizon
+from overfly.model.jobs.history import JobHistory
+from overfly.model.jobs.job import Delivery, JobRecord
 
 
 class Since:

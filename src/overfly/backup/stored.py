@@ -12,9 +12,9 @@ from pathlib import Path
 from overfly.aio.bridge import awaited
 from overfly.ground.products.objects import NO_OWNER, read_whole
 from overfly.model.errors import InputError, Unavailable
+from overfly.model.fleets.product_store import ProductStoreSettings
 from overfly.model.future import spawn
-from overfly.model.job import Delivery
-from overfly.model.product_store import ProductStoreSettings
+from overfly.model.jobs.job import Delivery
 
 
 def save_stored(

@@ -28,12 +28,12 @@ from overfly.ground.records.carrying_over import jobs_in
 from overfly.ground.records.reaper import horizon_in
 from overfly.ground.records.schema import HEAD, SEGMENT, TOMBSTONE, decode_record, head_of, pack
 from overfly.model.errors import InputError
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.identity import Era, JobId
-from overfly.model.job import Delivery
-from overfly.model.plan import Output
+from overfly.model.jobs.job import Delivery
+from overfly.model.jobs.plan import Output
+from overfly.model.jobs.receipt import RECEIPTS, receipted
 from overfly.model.ports import DAMAGE, Entry
-from overfly.model.receipt import RECEIPTS, receipted
 from overfly.runtime.etcd.checksums import ReadError
 from overfly.runtime.etcd.owner import OWNER, read_owner
 from overfly.runtime.migrations.disks import UpgradedReader, read_labels

@@ -34,12 +34,12 @@ from overfly.backup.folder import (
 )
 from overfly.client import Client
 from overfly.ground.records.carrying_over import bare_history
-from overfly.model.backup import SavedJob, Snapshot
+from overfly.model.calls.audit_log import AnyEntry
+from overfly.model.calls.backup import SavedJob, Snapshot
 from overfly.model.errors import Gone, InputError, NoAnswer, OverflyError
-from overfly.model.expiry import Horizon
-from overfly.model.history import JobHistory
-from overfly.model.job import Delivery, JobRecord
-from overfly.model.trail import AnyEntry
+from overfly.model.jobs.expiry import Horizon
+from overfly.model.jobs.history import JobHistory
+from overfly.model.jobs.job import Delivery, JobRecord
 from overfly.runtime.durable import write_durably
 
 MAX_ROUNDS = 5

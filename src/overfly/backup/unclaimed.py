@@ -23,11 +23,11 @@ from overfly.ground.records.archive import record_in
 from overfly.ground.records.reaper import horizon_in
 from overfly.ground.records.schema import HEAD, JOB, TOMBSTONE, decode_record, head_of
 from overfly.model import codec
-from overfly.model.bundles import Piece
-from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import Gone, InputError, NotFound, Unavailable
 from overfly.model.identity import Era, JobId
-from overfly.model.messages import EXPIRY_S
+from overfly.model.inputs.decoding import UNDECODABLE
+from overfly.model.messaging.bundles import Piece
+from overfly.model.messaging.messages import EXPIRY_S
 from overfly.model.ports import PIECES, UNCLAIMED
 from overfly.runtime.migrations.disks import UpgradedReader, read_labels
 from overfly.runtime.migrations.records import read_copies

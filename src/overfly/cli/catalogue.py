@@ -11,7 +11,7 @@ from overfly.cli.options import AsJson
 from overfly.cli.orders import Bbox, area_in
 from overfly.cli.output import newest, printable, show
 from overfly.cli.times import duration, end_in, time_in
-from overfly.model.link import DEFAULT_VALID_S
+from overfly.model.calls.link import DEFAULT_VALID_S
 
 
 def search(

@@ -126,9 +126,9 @@ def update(
 def _require_idle(folder: Path) -> None:
     """Raise unless the cluster is stopped, or has no job under way and admits none."""
     from overfly.client import Client
+    from overfly.model.calls.listing import Query
     from overfly.model.errors import NoAnswer, NotRunning, Refused
-    from overfly.model.job import UNDER_WAY
-    from overfly.model.listing import Query
+    from overfly.model.jobs.job import UNDER_WAY
 
     rule = "the fleet or its first token can change only while no job is under way, so the bundles are as they were"
     with Client.from_folder(folder, retry_for_s=0) as client:

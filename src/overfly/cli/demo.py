@@ -16,7 +16,7 @@ import typer
 from overfly.cli.fleet import check, play
 from overfly.cli.options import AsJson, Seed
 from overfly.model.errors import InputError
-from overfly.model.own_files import refuse_taken
+from overfly.model.inputs.own_files import refuse_taken
 
 if TYPE_CHECKING:
     from overfly.workloads.workload import Submission
@@ -106,7 +106,7 @@ def demo(
 
 
 def _fly(out: Path, small: bool | None, seed: int) -> Path:
-    from overfly.model.fleet_file import load_fleet
+    from overfly.model.fleets.fleet_file import load_fleet
     from overfly.runtime.launch.run import run
     from overfly.workloads.faults import write_faults
     from overfly.workloads.generate import in_daylight, make_churn, make_workload
@@ -147,7 +147,7 @@ def _fly(out: Path, small: bool | None, seed: int) -> Path:
 
 def _take_over(out: Path) -> None:
     """Delete the products of an earlier demo in `out`. Raise `InputError` if the user's files are in the demo's way."""
-    from overfly.model.job_format import key_of, product_file
+    from overfly.model.jobs.job_format import key_of, product_file
     from overfly.workloads.workload import read_workload
 
     fleet_path, workload_path = out / "fleet.toml", out / "workload.jsonl"
@@ -184,7 +184,7 @@ def _sightseeing(preset: Preset) -> list["Submission"]:
     from msgspec.structs import replace
 
     from overfly.imaging.grid import KM_PER_DEG, lon_stretch
-    from overfly.model.job_format import job_to_json
+    from overfly.model.jobs.job_format import job_to_json
     from overfly.orders.recipes import Terms, write_job
     from overfly.workloads.workload import Submission
 

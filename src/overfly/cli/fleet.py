@@ -115,7 +115,7 @@ def up(
     as_json: AsJson = False,
 ) -> None:
     """Start a fleet that takes orders until Ctrl-C."""
-    from overfly.model.endpoints import ENDPOINTS, Endpoints
+    from overfly.model.calls.endpoints import ENDPOINTS, Endpoints
     from overfly.runtime.launch.up import up as drive
 
     def announce(endpoints: Endpoints) -> None:
@@ -143,8 +143,8 @@ def play(driver: Callable[[Callable[["RunStatus"], None]], "Summary"], *, as_jso
 
 
 def _check_products(products: Path | None, workload: Path) -> None:
-    from overfly.model.job_format import key_of
-    from overfly.model.own_files import refuse_foreign_products
+    from overfly.model.inputs.own_files import refuse_foreign_products
+    from overfly.model.jobs.job_format import key_of
     from overfly.workloads.workload import read_workload
 
     if products is not None:

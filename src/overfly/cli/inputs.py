@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from overfly.model.fleet import Fleet
+    from overfly.model.fleets.fleet import Fleet
 
 _MOST_SCENES = 20
 
@@ -21,7 +21,7 @@ def tell_orbits(fleet: "Fleet", time_s: float = 0) -> None:
 
 def tell_inputs(path: Path) -> "Fleet":
     """Load a fleet file, and tell of its elements, scenes and weather. Raise InputError if one cannot be used."""
-    from overfly.model.fleet_file import load_fleet
+    from overfly.model.fleets.fleet_file import load_fleet
 
     tell_orbits(fleet := load_fleet(path))
     if fleet.scenes:

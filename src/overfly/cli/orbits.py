@@ -10,9 +10,9 @@ from overfly.cli.address import FleetAddress
 from overfly.cli.options import AsJson
 from overfly.cli.output import print_json, show
 from overfly.cli.times import start_in
-from overfly.model.almanac import Manoeuvre, OrbitsChanged
-from overfly.model.endpoints import ENDPOINTS
+from overfly.model.calls.endpoints import ENDPOINTS
 from overfly.model.errors import InputError
+from overfly.model.fleets.almanac import Manoeuvre, OrbitsChanged
 
 _NAMED = 10
 _SOON = "+1800"

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from overfly.cli.address import FleetAddress
 from overfly.cli.options import AsJson
 from overfly.cli.output import show
-from overfly.model.performance import Comparison
+from overfly.model.operations.performance import Comparison
 
 
 def performance(address: FleetAddress, as_json: AsJson = False) -> None:

@@ -8,8 +8,8 @@ import typer
 from overfly.cli.address import FleetAddress
 from overfly.cli.options import AsJson
 from overfly.cli.output import show
+from overfly.model.calls.principal import DEFAULT_QUOTA, Principal, QuotaChange, Role
 from overfly.model.errors import InputError
-from overfly.model.principal import DEFAULT_QUOTA, Principal, QuotaChange, Role
 
 Name = Annotated[str, typer.Argument(help="Whose token it is. Jobs belong to this name.")]
 Jobs = Annotated[

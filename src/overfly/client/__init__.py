@@ -18,13 +18,13 @@ from overfly.client.orders import OrderCalls
 from overfly.client.products import Files, files_for
 from overfly.client.removals import RemovalCalls
 from overfly.client.schedules import ScheduleCalls
-from overfly.model.batch import BatchAnswer
+from overfly.model.calls.audit_log import TrailQuery
+from overfly.model.calls.batch import BatchAnswer
+from overfly.model.calls.listing import Query
+from overfly.model.calls.principal import Principal, QuotaChange
 from overfly.model.errors import Gone, InputError, NoAnswer, NotFound, OverflyError, Refused
-from overfly.model.listing import Query
-from overfly.model.outage import PlannedOutage
-from overfly.model.principal import Principal, QuotaChange
-from overfly.model.schedule import DeniedPass
-from overfly.model.trail import TrailQuery
+from overfly.model.operations.outage import PlannedOutage
+from overfly.model.operations.schedule import DeniedPass
 from overfly.orders.recipes import Terms
 
 __all__ = [

@@ -8,9 +8,9 @@ import msgspec
 
 from overfly.client.connection import Connection
 from overfly.client.jobs import job_path
+from overfly.model.calls.link import DEFAULT_VALID_S, Link, LinkRequest
 from overfly.model.errors import InputError
-from overfly.model.fields import suggestion
-from overfly.model.link import DEFAULT_VALID_S, Link, LinkRequest
+from overfly.model.inputs.fields import suggestion
 
 
 class CatalogueCalls(Connection):

@@ -13,10 +13,10 @@ from urllib.parse import quote, urlencode
 import httpx
 import msgspec
 
+from overfly.model.calls.confirming import HEADER, MAX_QUESTIONS, QUESTION, WAITED, confirming
+from overfly.model.calls.endpoints import ENDPOINTS, Endpoints, held_endpoints
+from overfly.model.calls.sessions import RUN, Session, are_of_one_fleet
 from overfly.model.codec import decode_json
-from overfly.model.confirming import HEADER, MAX_QUESTIONS, QUESTION, WAITED, confirming
-from overfly.model.decoding import UNDECODABLE
-from overfly.model.endpoints import ENDPOINTS, Endpoints, held_endpoints
 from overfly.model.errors import (
     NO_SUCH_PAGE,
     Gone,
@@ -28,8 +28,8 @@ from overfly.model.errors import (
     OverflyError,
     Refused,
 )
-from overfly.model.job import ErrorBody
-from overfly.model.sessions import RUN, Session, are_of_one_fleet
+from overfly.model.inputs.decoding import UNDECODABLE
+from overfly.model.jobs.job import ErrorBody
 
 T = TypeVar("T")
 AnyPath = str | PathLike[str]

@@ -11,21 +11,21 @@ from msgspec.structs import asdict, replace
 from overfly.client.connection import AnyPath, Confirming, decoded, query_string, segment_of
 from overfly.client.jobs import JobCalls
 from overfly.imaging.named_files import named_files
-from overfly.model.almanac import OrbitsChanged
-from overfly.model.backup import BackupTaken, SavedJob, Snapshot
-from overfly.model.cloud_forecast import ForecastStatus
-from overfly.model.decoding import read_text
+from overfly.model.calls.audit_log import MAX_PER_PAGE, AnyEntry, TrailPage, TrailQuery
+from overfly.model.calls.backup import BackupTaken, SavedJob, Snapshot
+from overfly.model.calls.principal import Principal, QuotaChange
 from overfly.model.errors import (
     InputError,
 )
-from overfly.model.fleet import Place
-from overfly.model.incident import Incidents
-from overfly.model.new_orbits import FleetVersions, NewOrbits
-from overfly.model.outage import PlannedOutage, PlannedOutages
-from overfly.model.pause import AdmissionStatus
-from overfly.model.performance import Comparison
-from overfly.model.principal import Principal, QuotaChange
-from overfly.model.trail import MAX_PER_PAGE, AnyEntry, TrailPage, TrailQuery
+from overfly.model.fleets.almanac import OrbitsChanged
+from overfly.model.fleets.fleet import Place
+from overfly.model.fleets.new_orbits import FleetVersions, NewOrbits
+from overfly.model.inputs.decoding import read_text
+from overfly.model.operations.cloud_forecast import ForecastStatus
+from overfly.model.operations.incident import Incidents
+from overfly.model.operations.outage import PlannedOutage, PlannedOutages
+from overfly.model.operations.pause import AdmissionStatus
+from overfly.model.operations.performance import Comparison
 
 _WHOLE_TRAIL = TrailQuery(limit=MAX_PER_PAGE)
 
@@ -105,7 +105,7 @@ class OperatorCalls(JobCalls):
 
         The leaving nodes in `give_up` retire without being drained, and whatever only they hold is lost.
         """
-        from overfly.model.fleet_file import load_fleet, texts_of
+        from overfly.model.fleets.fleet_file import load_fleet, texts_of
 
         fleet, elements = texts_of(Path(file))
         return self._hand_in(

@@ -25,9 +25,9 @@ from overfly.model.errors import (
     NotFound,
     Refused,
 )
-from overfly.model.history import JobHistory
-from overfly.model.job_format import GEOJSON, GEOTIFF, product_file, product_type
-from overfly.model.own_files import PRODUCT_SIGNS, is_foreign
+from overfly.model.inputs.own_files import PRODUCT_SIGNS, is_foreign
+from overfly.model.jobs.history import JobHistory
+from overfly.model.jobs.job_format import GEOJSON, GEOTIFF, product_file, product_type
 from overfly.orders.recipes import DEFAULT_TERMS, Terms
 
 PRODUCT_SUFFIXES = (".tif", ".tiff", ".geojson")

@@ -4,9 +4,9 @@ import msgspec
 
 from overfly.client.connection import Connection, decoded
 from overfly.client.jobs import job_path
-from overfly.model.expiry import ExpiryChange, ExpiryStatus
-from overfly.model.fields import convert
-from overfly.model.job import JobRecord
+from overfly.model.inputs.fields import convert
+from overfly.model.jobs.expiry import ExpiryChange, ExpiryStatus
+from overfly.model.jobs.job import JobRecord
 
 
 class RemovalCalls(Connection):

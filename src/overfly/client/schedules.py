@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from overfly.client.connection import Connection, query_string
-from overfly.model.schedule import DEFAULT_HOURS, Activity, DeniedPass, ScheduleChange, Schedules
+from overfly.model.operations.schedule import DEFAULT_HOURS, Activity, DeniedPass, ScheduleChange, Schedules
 from overfly.model.timeouts import SILENT_WALL_S
 
 

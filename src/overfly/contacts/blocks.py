@@ -17,7 +17,7 @@ from overfly.contacts.encounters import stretches
 from overfly.contacts.table import ContactTable, tabulate
 from overfly.contacts.terminals import ABSENT, COLUMNS, END, FREE, KBPS, LANE_A, LANE_B, START, A, B, mark
 from overfly.contacts.tuning import Tuning
-from overfly.model.fleet import Fleet, Station
+from overfly.model.fleets.fleet import Fleet, Station
 from overfly.orbits.earth import ground_point
 from overfly.orbits.ephemeris import Ephemeris, Propagator, tracks_km
 from overfly.orbits.kernel import Floats, Ints

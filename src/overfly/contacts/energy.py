@@ -16,8 +16,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from overfly.contacts.table import ContactTable
-from overfly.model.almanac import Almanac
-from overfly.model.fleet import Fleet, Power
+from overfly.model.fleets.almanac import Almanac
+from overfly.model.fleets.fleet import Fleet, Power
 from overfly.orbits.earth import days_since_j2000
 from overfly.orbits.ephemeris import Propagator
 from overfly.orbits.kernel import Floats, kernel

@@ -35,8 +35,8 @@ from overfly.contacts.terminals import COLUMNS, END, FREE, KBPS, LANE_A, LANE_B,
 from overfly.contacts.thinning import REACH_S
 from overfly.contacts.trimming import Trimmer
 from overfly.contacts.tuning import Tuning
-from overfly.model.almanac import FIRST_VERSION, PUBLISHED_S, Almanac, FleetVersion
-from overfly.model.fleet import Fleet, Station
+from overfly.model.fleets.almanac import FIRST_VERSION, PUBLISHED_S, Almanac, FleetVersion
+from overfly.model.fleets.fleet import Fleet, Station
 from overfly.orbits.ephemeris import Ephemeris, Propagator
 from overfly.orbits.kernel import Floats, Ints
 

@@ -12,10 +12,10 @@ from contextlib import suppress
 from pathlib import Path
 
 from overfly.model import codec
-from overfly.model.almanac import FleetVersion, basis_of
 from overfly.model.codec import Extensible
-from overfly.model.fleet import Fleet
-from overfly.model.kept_orbits import kept_orbits, orbit_digests
+from overfly.model.fleets.almanac import FleetVersion, basis_of
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.kept_orbits import kept_orbits, orbit_digests
 
 COMMITTED = "committed.notice"
 """Has the versions that are in the records."""

@@ -44,10 +44,10 @@ from overfly.contacts.table import (
 from overfly.contacts.thinning import REACH_S, thinned
 from overfly.contacts.tuning import Tuning
 from overfly.model import codec
-from overfly.model.almanac import FIRST_DIGEST, FIRST_VERSION, PUBLISHED_S, Almanac, FleetVersion
-from overfly.model.contact import BrokenContact, Contact
-from overfly.model.fleet import Fleet
-from overfly.model.plan import Hop
+from overfly.model.fleets.almanac import FIRST_DIGEST, FIRST_VERSION, PUBLISHED_S, Almanac, FleetVersion
+from overfly.model.fleets.contact import BrokenContact, Contact
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.plan import Hop
 from overfly.model.policy import Policy
 from overfly.model.timeouts import POLL_WALL_S, SILENT_WALL_S
 from overfly.orbits.lru import LruCache

@@ -31,8 +31,8 @@ from overfly.contacts.search import (
     search,
 )
 from overfly.contacts.table import tabulate
-from overfly.model.fleet import GROUND, Fleet
-from overfly.model.plan import CommandRoute, Hop, Route
+from overfly.model.fleets.fleet import GROUND, Fleet
+from overfly.model.jobs.plan import CommandRoute, Hop, Route
 from overfly.orbits.kernel import Floats
 
 HOP_CHARGE_S = 15.0

@@ -24,7 +24,7 @@ from overfly.contacts.energy import (
     limits_of,
 )
 from overfly.contacts.table import ContactTable, join, senders, tabulate
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.orbits.kernel import Floats, kernel
 
 REACH_S = (REFILL_BINS + 1) * BIN_S

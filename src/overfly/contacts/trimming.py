@@ -10,9 +10,9 @@ from numpy.typing import NDArray
 from overfly.contacts import crosslinks
 from overfly.contacts.blocks import Contacts
 from overfly.contacts.terminals import END, KBPS, START, A, B
-from overfly.model.almanac import Almanac, FleetVersion
-from overfly.model.fleet import Fleet
-from overfly.model.timeline import Timeline, since, spliced, unpack
+from overfly.model.fleets.almanac import Almanac, FleetVersion
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.timeline import Timeline, since, spliced, unpack
 from overfly.orbits.earth import ground_point
 from overfly.orbits.ephemeris import Propagator, tracks_km
 from overfly.orbits.kernel import Floats, Ints, kernel

@@ -31,16 +31,16 @@ import msgspec
 
 from overfly.aio.bridge import awaited
 from overfly.desk.series import without_looks
+from overfly.ground.records.audit_log import entries_after
 from overfly.ground.records.schema import HEAD, head_of, revision_of
-from overfly.ground.records.trail import entries_after
 from overfly.model import codec
-from overfly.model.backup import DESK
+from overfly.model.calls.audit_log import AnyEntry, count_key
+from overfly.model.calls.backup import DESK
+from overfly.model.calls.principal import Principal
 from overfly.model.codec import Extensible
 from overfly.model.errors import Unavailable
 from overfly.model.identity import FIRST_ERA, Era
 from overfly.model.ports import Entry, Records
-from overfly.model.principal import Principal
-from overfly.model.trail import AnyEntry, count_key
 from overfly.orders.order import Order, StandingOrder
 from overfly.orders.parts import Cut
 from overfly.orders.webhook import Destinations, Webhook

@@ -29,7 +29,7 @@ from overfly.ground.records.schema import TAKEN_IN
 from overfly.ground.records.strays import are_all_of
 from overfly.model.errors import Unavailable
 from overfly.model.identity import Era
-from overfly.model.job import UNDER_WAY, JobRecord
+from overfly.model.jobs.job import UNDER_WAY, JobRecord
 from overfly.model.timeouts import SILENT_WALL_S, STUCK_WALL_S
 from overfly.orders.order import Order, StandingOrder
 from overfly.orders.webhook import Webhook

@@ -27,9 +27,9 @@ from overfly.desk.books import Duty, cursor_key, message_id, news_prefix
 from overfly.desk.desk import Desk
 from overfly.desk.progress import order_key_of
 from overfly.model import codec
+from overfly.model.calls.listing import Change
 from overfly.model.errors import InputError, Unavailable
-from overfly.model.expiry import DELETED
-from overfly.model.listing import Change
+from overfly.model.jobs.expiry import DELETED
 from overfly.model.ports import Entry
 from overfly.model.timeouts import FROZEN_WALL_S, HUNG_WALL_S, SILENT_WALL_S
 from overfly.orders.webhook import Destinations, Webhook

@@ -12,7 +12,7 @@ from overfly.aio.bridge import awaited
 from overfly.desk.desk import Desk
 from overfly.desk.worker import identity_of
 from overfly.model import codec
-from overfly.model.principal import Principal
+from overfly.model.calls.principal import Principal
 from overfly.model.timeouts import CALL_WALL_S
 from overfly.orders.order import OrderRequest
 from overfly.orders.parts import Cut

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from overfly.desk.books import Books
 from overfly.desk.ground_control import GroundControl
 from overfly.desk.worker import Worker
-from overfly.model.principal import FIRST_OPERATOR, Principal
+from overfly.model.calls.principal import FIRST_OPERATOR, Principal
 from overfly.security.tokens import Tokens
 
 

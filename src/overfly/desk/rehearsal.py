@@ -14,9 +14,9 @@ from msgspec.structs import replace
 
 from overfly.desk import progress
 from overfly.desk.rounds import Round, place_of_part
-from overfly.model.job import ErrorBody, Job, Quote
-from overfly.model.places import Place
-from overfly.model.rehearsal import Rehearsed
+from overfly.model.jobs.job import ErrorBody, Job, Quote
+from overfly.model.jobs.places import Place
+from overfly.model.jobs.rehearsal import Rehearsed
 from overfly.orders.order import Order
 from overfly.orders.parts import Cut
 from overfly.orders.recipes import job_over

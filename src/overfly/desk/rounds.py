@@ -5,8 +5,8 @@ from collections.abc import Sequence
 from datetime import datetime, timedelta
 
 from overfly.desk import progress
-from overfly.model.job import ErrorBody
-from overfly.model.places import Place, place_of
+from overfly.model.jobs.job import ErrorBody
+from overfly.model.jobs.places import Place, place_of
 from overfly.orders.order import Order
 from overfly.orders.parts import Cut
 

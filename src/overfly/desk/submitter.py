@@ -12,7 +12,7 @@ from overfly.desk import progress
 from overfly.desk.desk import Desk
 from overfly.desk.rounds import Round
 from overfly.model.errors import Unavailable
-from overfly.model.job import ErrorBody, JobRecord
+from overfly.model.jobs.job import ErrorBody, JobRecord
 from overfly.orders.order import Order, Part
 from overfly.orders.parts import Cut
 from overfly.orders.recipes import job_over

@@ -10,10 +10,10 @@ from contextlib import suppress
 from functools import cached_property
 
 from overfly.model import codec
-from overfly.model.almanac import FIRST_VERSION, Almanac, FleetVersion, basis_of
 from overfly.model.errors import Unreadable
-from overfly.model.fleet import Fleet
-from overfly.model.messages import NewVersions
+from overfly.model.fleets.almanac import FIRST_VERSION, Almanac, FleetVersion, basis_of
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.messaging.messages import NewVersions
 from overfly.model.ports import Host
 
 _VERSIONS = "versions"

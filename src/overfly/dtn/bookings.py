@@ -12,9 +12,9 @@ prefers the later of two bookings.
 from collections.abc import Callable
 from functools import partial
 
-from overfly.model.contact import Contact
-from overfly.model.fleet import Fleet
-from overfly.model.plan import BookedPass, Hop
+from overfly.model.fleets.contact import Contact
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.plan import BookedPass, Hop
 from overfly.model.ports import Host
 
 

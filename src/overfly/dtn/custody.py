@@ -30,11 +30,11 @@ from overfly.dtn.links import Links
 from overfly.dtn.second_copies import SecondCopies
 from overfly.dtn.spare_storage import SpareStorage
 from overfly.dtn.store import Store
-from overfly.model.bundles import CustodySignal, DataBundle, Piece, SourceRoute
-from overfly.model.contact import Contact
-from overfly.model.fleet import GROUND, Fleet
-from overfly.model.messages import Detour, Holding
-from overfly.model.plan import Hop, Output, Route
+from overfly.model.fleets.contact import Contact
+from overfly.model.fleets.fleet import GROUND, Fleet
+from overfly.model.jobs.plan import Hop, Output, Route
+from overfly.model.messaging.bundles import CustodySignal, DataBundle, Piece, SourceRoute
+from overfly.model.messaging.messages import Detour, Holding
 from overfly.model.ports import Host
 
 MAX_DETOURS = 4

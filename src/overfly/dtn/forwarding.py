@@ -11,11 +11,11 @@ from msgspec.structs import replace
 
 from overfly.contacts.routes import Router
 from overfly.dtn.links import Links
-from overfly.model.bundles import ControlBundle
-from overfly.model.fleet import GROUND
-from overfly.model.plan import Hop, Route
+from overfly.model.fleets.fleet import GROUND
+from overfly.model.jobs.plan import Hop, Route
+from overfly.model.messaging.bundles import ControlBundle
+from overfly.model.messaging.real_sizes import WAITING_BYTES
 from overfly.model.ports import Host
-from overfly.model.real_sizes import WAITING_BYTES
 
 MAX_DELAY_S = 1200
 """How far past the arrival time of its first route a control bundle expires. It is then no longer rerouted."""

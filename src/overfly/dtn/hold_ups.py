@@ -15,10 +15,10 @@ naming a peer would say that it has reason to doubt that peer's copies.
 from collections.abc import Callable, Iterable
 
 from overfly.dtn.signatures import command_in
-from overfly.model.bundles import ControlBundle, DataBundle
-from overfly.model.contact import Contact
+from overfly.model.fleets.contact import Contact
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.bundles import ControlBundle, DataBundle
 from overfly.model.overruns import log_overrun
-from overfly.model.plan import Output
 
 Log = Callable[..., None]
 

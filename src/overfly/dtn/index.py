@@ -4,11 +4,11 @@ import math
 from collections.abc import Iterable
 
 from overfly.dtn.rations import Charge
-from overfly.model.bundles import Piece, SourceRoute
 from overfly.model.codec import Extensible
 from overfly.model.identity import JobId
-from overfly.model.messages import Holding, Sighting
-from overfly.model.plan import Output
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.bundles import Piece, SourceRoute
+from overfly.model.messaging.messages import Holding, Sighting
 
 
 class Held(Extensible, array_like=True, eq=False):

@@ -10,9 +10,9 @@ starting node empties. The store syncs the moves between the two.
 from overfly.dtn.index import Held
 from overfly.dtn.rations import Rations
 from overfly.model import codec
-from overfly.model.bundles import Piece
 from overfly.model.identity import JobId
-from overfly.model.plan import Output
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.bundles import Piece
 from overfly.model.ports import PIECES, Host
 from overfly.model.timeouts import PATIENCE_WALL_S
 

@@ -5,10 +5,10 @@ from collections.abc import Callable, Collection
 
 from overfly.contacts.routes import Router
 from overfly.dtn.bookings import Bookings
-from overfly.model.bundles import Bundle
-from overfly.model.contact import Contact
-from overfly.model.fleet import Fleet
-from overfly.model.plan import Hop, Route
+from overfly.model.fleets.contact import Contact
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.plan import Hop, Route
+from overfly.model.messaging.bundles import Bundle
 from overfly.model.ports import Host
 
 SUSPECT_S = 900

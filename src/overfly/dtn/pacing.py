@@ -33,10 +33,10 @@ from itertools import pairwise
 from msgspec.structs import replace
 
 from overfly.dtn.hold_ups import ContactWatch, JitterWatch, Log
-from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
-from overfly.model.contact import Contact
-from overfly.model.fleet import Fleet
-from overfly.model.plan import Hop
+from overfly.model.fleets.contact import Contact
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.plan import Hop
+from overfly.model.messaging.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
 
 SLOT_GRACE_S = 20
 """How far past its slot's end a data bundle may finish and still keep the slot's priority. This absorbs jitter."""

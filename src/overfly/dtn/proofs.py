@@ -21,10 +21,10 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from msgspec.structs import replace
 
-from overfly.model.bundles import HASH_BYTES, SEAL_BYTES, Piece, Proof
 from overfly.model.codec import encode_sorted
-from overfly.model.messages import Command
-from overfly.model.plan import Output
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.bundles import HASH_BYTES, SEAL_BYTES, Piece, Proof
+from overfly.model.messaging.messages import Command
 from overfly.model.ports import MakerKeys
 
 _LEAF, _BRANCH = b"\0", b"\1"

@@ -14,8 +14,8 @@ from collections import Counter
 from collections.abc import Collection, Mapping
 
 from overfly.model import codec
-from overfly.model.bundles import Piece, SourceRoute
 from overfly.model.codec import Extensible
+from overfly.model.messaging.bundles import Piece, SourceRoute
 from overfly.model.ports import Host
 
 DISK_SHARE, MEMORY_SHARE = 1, 1 / 4

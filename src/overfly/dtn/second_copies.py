@@ -13,10 +13,10 @@ from msgspec.structs import replace
 from overfly.dtn.index import Held
 from overfly.dtn.links import Links
 from overfly.dtn.store import Store
-from overfly.model.bundles import SourceRoute
-from overfly.model.fleet import Fleet
-from overfly.model.messages import Holding
-from overfly.model.plan import Output
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.bundles import SourceRoute
+from overfly.model.messaging.messages import Holding
 from overfly.model.ports import Host
 
 _LATEST_SUSPECTS = 4

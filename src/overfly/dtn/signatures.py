@@ -4,7 +4,7 @@ A signature is an HMAC-SHA256 (RFC 2104) of the body, the satellite's name, the 
 the protocol too, so no release obeys one that it cannot follow. Each satellite has its own key, which the control
 sites derive from theirs. A receiver remembers each signature until it expires, and so accepts a control bundle only
 once. A satellite has it on its disk before it obeys, and a leader hands down what it has read
-(`sequencer/read_telemetry.py`). Either may be incomplete, so neither accepts a bundle from before it began.
+(`sequencer/telemetry/read_telemetry.py`). Either may be incomplete, so neither accepts a bundle from before it began.
 Only word of the fleet's versions is still taken. It orders nothing, and may be the last that can reach a satellite
 before a large move.
 
@@ -27,8 +27,8 @@ from msgspec import Meta
 from overfly.dtn.accepted import AcceptedBundles
 from overfly.model import codec
 from overfly.model.codec import Extensible
-from overfly.model.decoding import UNDECODABLE
-from overfly.model.messages import (
+from overfly.model.inputs.decoding import UNDECODABLE
+from overfly.model.messaging.messages import (
     Command,
     NewVersions,
     Telecommand,

@@ -13,8 +13,8 @@ from typing import NamedTuple
 
 from overfly.dtn.index import Held
 from overfly.dtn.store import Store
-from overfly.model.bundles import SourceRoute
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.messaging.bundles import SourceRoute
 from overfly.model.ports import Host
 
 _MB_DIGITS = 6

@@ -31,14 +31,14 @@ from overfly.dtn.late_pieces import LatePieces
 from overfly.dtn.proofs import is_genuine, matches_digest
 from overfly.dtn.rations import Charge, Rations, label_bytes
 from overfly.model import codec
-from overfly.model.bundles import Piece, SourceRoute
 from overfly.model.errors import Unreadable
-from overfly.model.fleet import Settings
+from overfly.model.fleets.fleet import Settings
 from overfly.model.identity import JobId
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.bundles import Piece, SourceRoute
+from overfly.model.messaging.real_sizes import WHOLE_BYTES
 from overfly.model.overruns import log_overrun
-from overfly.model.plan import Output
 from overfly.model.ports import PIECES, SPOOLS, UNCLAIMED, Countdown, Host, call_next_turn
-from overfly.model.real_sizes import WHOLE_BYTES
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S
 
 _decode = codec.decoder(Held)

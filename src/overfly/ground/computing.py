@@ -1,9 +1,9 @@
 """A station of a fleet that may process on the ground: besides all that any station does, it is a `Worker`.
 
 It takes commands and sends telemetry as a satellite does, but over the terrestrial network. If it has processors, it
-runs steps. With or without them, it sends pieces to other stations by the same custody transfer, over its `Line`.
+runs steps. With or without them, it sends pieces to other stations by the same custody transfer, over its `Backhaul`.
 
-Line time is scarce, so a piece goes only where its route, a command or the leader sends it, or where its second
+Backhaul time is scarce, so a piece goes only where its route, a command or the leader sends it, or where its second
 copy must be made again. Storage is not, so a station keeps every piece that passes through it until the job has
 ended, and a repair can start from there.
 """
@@ -17,15 +17,16 @@ from overfly.contacts.plan import ContactPlan
 from overfly.dtn.index import Held
 from overfly.ground.network import messages as msg
 from overfly.ground.network.lag import LagWatch
-from overfly.ground.network.line import Line
+from overfly.ground.network.line import Backhaul
 from overfly.ground.network.line_queue import Crossing
 from overfly.ground.network.stations import sites_for_pieces
 from overfly.ground.products.sender import ProductSender
 from overfly.ground.station import StationCore
-from overfly.model.bundles import Bundle, CustodySignal, DataBundle, SourceRoute
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.identity import JobId
-from overfly.model.messages import (
+from overfly.model.jobs.plan import Hop, Output, Task
+from overfly.model.messaging.bundles import Bundle, CustodySignal, DataBundle, SourceRoute
+from overfly.model.messaging.messages import (
     BELIEVE_S,
     REPORT_PIECES_S,
     SKEW_S,
@@ -34,7 +35,6 @@ from overfly.model.messages import (
     Telemetry,
     Unbacked,
 )
-from overfly.model.plan import Hop, Output, Task
 from overfly.model.ports import StationHost
 from overfly.satellite.assignment import Assignment
 from overfly.satellite.payload import TaskOutput
@@ -53,7 +53,7 @@ class ComputingStation(StationCore, Worker):
 
     def __init__(self, host: StationHost, fleet: Fleet, contacts: ContactPlan) -> None:
         super().__init__(host, fleet, contacts)
-        self.line = Line(host, fleet, self.tell)
+        self.line = Backhaul(host, fleet, self.tell)
         self._sender = ProductSender(
             host, self.line, self.calls, self.products, self.send_product, self.membership.behind_with_repairs
         )

@@ -32,7 +32,7 @@ from overfly.ground.network.messages import HeardClaim, Heartbeat, Message
 from overfly.ground.records.schema import LEADER
 from overfly.ground.records.writer import Deposed
 from overfly.model.errors import Unavailable
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.ports import SiteHost, sleep
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, HUNG_WALL_S, LEADER_WALL_S, SILENT_WALL_S
 

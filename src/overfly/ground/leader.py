@@ -11,13 +11,13 @@ from overfly.ground.network.calls import BUSY
 from overfly.ground.network.tickets import Overtaken
 from overfly.ground.network.turned_away import TurnedAway, mark_of
 from overfly.ground.records.writer import Deposed
+from overfly.ground.sequencer.fleet_versions.versions import OtherRoster
 from overfly.ground.sequencer.sequencer import Sequencer, SequencerCall
-from overfly.ground.sequencer.versions import OtherRoster
 from overfly.ground.site_parts import SiteParts
-from overfly.ground.stream.messages import Call
+from overfly.ground.stream.admission import Call
 from overfly.model.errors import Unavailable
 from overfly.model.future import spawn
-from overfly.model.job import Answer
+from overfly.model.jobs.job import Answer
 
 
 class Leader:

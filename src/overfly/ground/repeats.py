@@ -1,8 +1,8 @@
 """What is said of a job from its record alone: to a repeated submission, to a late cancellation, and of its end."""
 
-from overfly.model.job import Answer, Job, JobRecord
-from overfly.model.job_format import fingerprint
-from overfly.model.principal import Principal
+from overfly.model.calls.principal import Principal
+from overfly.model.jobs.job import Answer, Job, JobRecord
+from overfly.model.jobs.job_format import fingerprint
 
 
 def answer_repeat(record: JobRecord, job: Job, who: Principal) -> Answer:

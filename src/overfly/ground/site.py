@@ -28,7 +28,7 @@ from overfly.ground.records.registry import Registry
 from overfly.ground.records.removals import Removals
 from overfly.ground.records.schema import HEAD, Head, head_of
 from overfly.ground.records.strays import expect_products_back
-from overfly.ground.sequencer.vitals import Vitals
+from overfly.ground.sequencer.operators.vitals import Vitals
 from overfly.ground.service.expiry import ExpiryService
 from overfly.ground.service.jobs import JobService
 from overfly.ground.service.operators import OperatorService
@@ -38,10 +38,10 @@ from overfly.ground.station import StationCore
 from overfly.ground.stream.messages import Direct
 from overfly.ground.turns import Lookups
 from overfly.model.errors import Unavailable
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.future import spawn
-from overfly.model.job import Answer
-from overfly.model.performance import Comparison
+from overfly.model.jobs.job import Answer
+from overfly.model.operations.performance import Comparison
 from overfly.model.ports import ShardHost, SiteHost, StationHost
 
 

@@ -9,7 +9,7 @@ from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Message
 from overfly.ground.records.registry import Registry
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.ports import SiteHost
 
 

@@ -27,11 +27,12 @@ from overfly.ground.products.unclaimed import Unclaimed
 from overfly.ground.station_passes import StationPasses
 from overfly.ground.turns import InTurns
 from overfly.model import codec
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.future import spawn
-from overfly.model.job import Answer, Delivery
-from overfly.model.messages import Holding, MissedContact, Unbacked
-from overfly.model.plan import Output
+from overfly.model.jobs.job import Answer, Delivery
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.messages import Holding, MissedContact, Unbacked
+from overfly.model.messaging.vetting import Implausible
 from overfly.model.ports import StationHost
 from overfly.model.timeouts import (
     BEAT_WALL_S,
@@ -39,7 +40,6 @@ from overfly.model.timeouts import (
     SAMPLE_WALL_S,
     SILENT_WALL_S,
 )
-from overfly.model.vetting import Implausible
 
 REPEATS_PER_WALL_S = 20
 """A station repeats no more reports than this. Otherwise a backlog would keep the leader too busy to clear it."""

@@ -15,9 +15,9 @@ from overfly.contacts.plan import ContactPlan
 from overfly.dtn.links import Links
 from overfly.ground.network.messages import BookedPasses
 from overfly.model import codec
-from overfly.model.contact import Contact
-from overfly.model.denial import Denial
-from overfly.model.plan import BookedPass
+from overfly.model.fleets.contact import Contact
+from overfly.model.jobs.plan import BookedPass
+from overfly.model.operations.denial import Denial
 from overfly.model.ports import StationHost
 from overfly.model.timeouts import CALL_WALL_S
 

@@ -12,15 +12,15 @@ from overfly.dtn.forwarding import address
 from overfly.dtn.signatures import Signer
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.messages import Message, Order, Uplink
-from overfly.model.contact import BrokenContact
-from overfly.model.fleet import GROUND
-from overfly.model.messages import (
+from overfly.model.fleets.contact import BrokenContact
+from overfly.model.fleets.fleet import GROUND
+from overfly.model.jobs.plan import CommandRoute
+from overfly.model.messaging.messages import (
     ON_TIME_S,
     EndJobs,
     Execute,
     Telecommand,
 )
-from overfly.model.plan import CommandRoute
 from overfly.model.ports import SiteHost
 from overfly.model.timeouts import BEAT_WALL_S
 

@@ -2,7 +2,7 @@
 
 import math
 
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.policy import MAX_SHARDS
 
 _SATELLITES_FOR_ONE_SHARD = 120

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from overfly.imaging.grid import Bounds, Grid, cos_deg, lon_stretch, wrap_lon
 from overfly.imaging.raster import Raster, Shot, Words, as_pixels
-from overfly.model.job import Outline, beside
+from overfly.model.jobs.job import Outline, beside
 
 TILE_DEG = 0.186
 """A tile's side in degrees of latitude: 20.7 km, so that tiles 20 km apart overlap a little."""

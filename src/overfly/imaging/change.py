@@ -23,7 +23,7 @@ from overfly.imaging.shares import as_shares, shared_part, whole_past
 from overfly.imaging.vegetation import unresolved
 from overfly.imaging.warp import paint
 from overfly.imaging.windows import boxes_of, covered_by, part_of
-from overfly.model.job import CLOUD_MASK
+from overfly.model.jobs.job import CLOUD_MASK
 
 _BLURRED_GRAINS = 1.4
 """The reach of the blur under which a change must still show, in the largest pixels that an input has gone through."""

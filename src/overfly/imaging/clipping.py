@@ -13,7 +13,7 @@ from overfly.imaging.grid import Grid
 from overfly.imaging.raster import Raster
 from overfly.imaging.rims import rim_of
 from overfly.imaging.warp import windows
-from overfly.model.job import beside
+from overfly.model.jobs.job import beside
 
 _Corners = list[tuple[float, float]]
 """A ring, as columns and rows."""

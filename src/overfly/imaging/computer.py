@@ -9,13 +9,13 @@ from functools import partial
 from typing import Protocol
 
 from overfly.imaging.imager import Imager
-from overfly.model.almanac import Almanac
-from overfly.model.fleet import Fleet, OpCost
+from overfly.model.fleets.almanac import Almanac
+from overfly.model.fleets.fleet import Fleet, OpCost
+from overfly.model.fleets.variation import Variation
 from overfly.model.future import Future
-from overfly.model.job_format import limited_mb
+from overfly.model.jobs.job_format import limited_mb
+from overfly.model.messaging.real_sizes import step_bytes
 from overfly.model.ports import Countdown, Host, PlugInCall, PlugIns, StepCall, start_early
-from overfly.model.real_sizes import step_bytes
-from overfly.model.variation import Variation
 
 
 class ComputerHost(Host, Protocol):

@@ -22,7 +22,7 @@ from overfly.imaging.packed import gather, mix, spread
 from overfly.imaging.raster import Words, as_pixels
 from overfly.imaging.terrain import WIND, axes_of, under_clouds
 from overfly.model.errors import InputError, SceneUnreadable
-from overfly.model.fleet import FULL_LIGHT_DEG, Fleet
+from overfly.model.fleets.fleet import FULL_LIGHT_DEG, Fleet
 from overfly.orbits.earth import days_since_j2000, ground_point, sun_elevation_deg
 from overfly.weather.truth import CloudCover, SeededCover, cloud_cover
 

@@ -21,7 +21,7 @@ from overfly.imaging.grid import Bounds, Grid
 from overfly.imaging.making import Making
 from overfly.imaging.raster import BANDS, Band, Detections, Layers, Raster, Result, Shot, filled
 from overfly.model import codec
-from overfly.model.job import CAPTURE
+from overfly.model.jobs.job import CAPTURE
 
 
 class _Header(msgspec.Struct, array_like=True):

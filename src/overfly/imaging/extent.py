@@ -11,9 +11,9 @@ from typing import NamedTuple
 from overfly.imaging.camera import window_of
 from overfly.imaging.grid import KM_PER_DEG, MAX_ACROSS_KM, MAX_EMPTY_PIXELS, Bounds, union
 from overfly.imaging.raster import BANDS
-from overfly.model.fleet import Fleet
-from overfly.model.job import CAPTURE, CLOUD_MASK, Job
-from overfly.model.job_format import output_sizes_mb
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job import CAPTURE, CLOUD_MASK, Job
+from overfly.model.jobs.job_format import output_sizes_mb
 
 MAX_EMPTY_PIXELS_OF_A_JOB = 4 * MAX_EMPTY_PIXELS
 """The most empty pixels that a job's steps may go over in all. A recipe has at most two steps with any."""

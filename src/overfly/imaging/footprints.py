@@ -10,7 +10,7 @@ from shapely.errors import GEOSException
 from shapely.geometry.base import BaseGeometry
 
 from overfly.imaging.camera import Framed, rings_of, window_of
-from overfly.model.job import Outline
+from overfly.model.jobs.job import Outline
 
 _MOST_NEAR, _MOST_CROSSINGS = 1_200_000, 20_000
 """How many pairs of edges may lie near each other, and may cross, in outlines that are worked out exactly.

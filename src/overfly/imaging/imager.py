@@ -46,7 +46,7 @@ from overfly.imaging.registry import BUILT_IN, find_operation, not_installed
 from overfly.imaging.streamed import StreamedCapture, stream_capture
 from overfly.imaging.terrain import Terrain
 from overfly.model.errors import InputError, OverflyError, SceneUnreadable
-from overfly.model.fleet import Fleet, Yield
+from overfly.model.fleets.fleet import Fleet, Yield
 from overfly.model.future import Future
 from overfly.model.ports import PlugInCall
 from overfly.processes.limited import LimitedProcess, Limits, Misbehaved

@@ -31,7 +31,7 @@ from overfly.imaging.scenes.pairs import by_shared_ground
 from overfly.imaging.scenes.resampling import affine_of as affine_of
 from overfly.imaging.scenes.scene import INFRARED_TAG, MIXED, UNKNOWN, Scene, unreadable
 from overfly.model.errors import InputError, SceneUnreadable
-from overfly.model.fleet import SceneKeys
+from overfly.model.fleets.fleet import SceneKeys
 
 _OVERFLIGHT_S = 3600
 """Scenes that are dated closer together than this are of one overflight, even on either side of midnight."""

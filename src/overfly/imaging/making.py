@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from msgspec import Struct
 
 from overfly.imaging.grid import Grid
-from overfly.model.job import CLOUD_MASK
+from overfly.model.jobs.job import CLOUD_MASK
 
 _REPEATABLE = (CLOUD_MASK, "orthorectify", "mosaic")
 _MOST_STEPS_IN_A_ROW = 32

@@ -4,8 +4,8 @@ import hashlib
 from collections.abc import Iterator
 from pathlib import Path
 
-from overfly.model.file_description import CHECKSUM, SIDECARS, WorldDescription
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.file_description import CHECKSUM, SIDECARS, WorldDescription
+from overfly.model.fleets.fleet import Fleet
 
 
 def named_files(fleet: Fleet) -> WorldDescription:

@@ -12,8 +12,8 @@ from overfly.imaging.grid import MIN_PIXELS, Bounds, Grid
 from overfly.imaging.operations import Context
 from overfly.imaging.raster import BANDS, Band, Detections, Layers, Raster, Result, Shot, has_data
 from overfly.model.errors import OverflyError
-from overfly.model.fleet import OpCost
-from overfly.model.real_sizes import SIZE_LIMIT
+from overfly.model.fleets.fleet import OpCost
+from overfly.model.messaging.real_sizes import SIZE_LIMIT
 from overfly.processes.limited import Limits
 
 TIME_S, TIME_S_PER_MB = 10, 1

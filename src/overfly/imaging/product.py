@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from overfly.imaging.feature_collection import read_provenance
 from overfly.imaging.provenance import Provenance
 from overfly.model.errors import InputError
-from overfly.model.job_format import GEOJSON, product_type
+from overfly.model.jobs.job_format import GEOJSON, product_type
 
 HEAD_BYTES = 4 << 20
 """How many bytes from the start of a product `describe` and `quicklook` need.

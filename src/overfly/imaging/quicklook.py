@@ -17,7 +17,7 @@ from overfly.imaging.grid import KM_PER_DEG
 from overfly.imaging.product import describe, smallest_image
 from overfly.imaging.provenance import Provenance
 from overfly.imaging.raster import NEAR_INFRARED, has_data
-from overfly.model.job import beside
+from overfly.model.jobs.job import beside
 
 SIDE, LEGEND_HEIGHT = 512, 52
 """The picture's longer side, and the height of the legend beneath it, in pixels."""

@@ -10,7 +10,7 @@ from msgspec import Struct
 from numpy.typing import DTypeLike, NDArray
 
 from overfly.imaging.grid import Bounds, Grid
-from overfly.model.job import Outline
+from overfly.model.jobs.job import Outline
 
 BANDS = 4
 FULL_REFLECTANCE = 400

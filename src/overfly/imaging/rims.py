@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from overfly.imaging.camera import Framed, rings_of
 from overfly.imaging.grid import Grid
 from overfly.imaging.raster import Raster, Words
-from overfly.model.job import beside
+from overfly.model.jobs.job import beside
 
 Places = tuple[NDArray[np.int64], NDArray[np.int64]]
 """The rows and the columns of some pixels, as an index into an image."""

@@ -9,7 +9,7 @@ from overfly.imaging.camera import window_of
 from overfly.imaging.grid import Bounds, Grid
 from overfly.imaging.raster import Shot
 from overfly.imaging.warp import windows
-from overfly.model.job import beside
+from overfly.model.jobs.job import beside
 
 Box = tuple[slice, slice]
 

@@ -10,8 +10,8 @@ from collections.abc import Iterator
 from datetime import datetime
 
 from overfly.interchange.schedule import OneWay, Schedule
-from overfly.model.decoding import table_rows
 from overfly.model.errors import InputError
+from overfly.model.inputs.decoding import table_rows
 
 _COLUMNS = ("a", "b", "start_s", "end_s", "mbps")
 

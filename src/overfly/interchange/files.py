@@ -9,8 +9,8 @@ from typing import Literal
 
 from overfly.interchange import csv_plan, hdtn, ion
 from overfly.interchange.schedule import Schedule
-from overfly.model.decoding import decode_text
 from overfly.model.errors import InputError
+from overfly.model.inputs.decoding import decode_text
 
 Format = Literal["ion", "hdtn", "csv"]
 

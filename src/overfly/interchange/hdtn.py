@@ -18,8 +18,8 @@ import msgspec
 from msgspec import Meta, Raw, Struct
 
 from overfly.interchange.schedule import OneWay, Schedule
-from overfly.model.decoding import UNDECODABLE, decode_json
 from overfly.model.errors import InputError
+from overfly.model.inputs.decoding import UNDECODABLE, decode_json
 
 _UNIX_TIMES_FROM_S = 1e9
 

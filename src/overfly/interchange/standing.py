@@ -6,7 +6,7 @@ list the names, in comments or fields that those programs ignore.
 
 from overfly.contacts.plan import ContactPlan
 from overfly.interchange.schedule import OneWay, Schedule
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 
 
 def fleet_schedule(fleet: Fleet, start_s: float, end_s: float) -> Schedule:

@@ -18,9 +18,9 @@ import math
 from collections.abc import Callable, Iterable
 from typing import Literal
 
-from overfly.model.fleet import Settings
-from overfly.model.messages import ON_TIME_S
-from overfly.model.plan import Output
+from overfly.model.fleets.fleet import Settings
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.messages import ON_TIME_S
 from overfly.model.ports import Countdown, Host
 
 Work = Literal["timer", "store", "capture", "tasks", "spool", "plug_in", "records", "piece"]

@@ -10,16 +10,16 @@ from typing import Literal, NamedTuple, Protocol
 
 from msgspec import Struct
 
-from overfly.model.almanac import Almanac, FleetVersion
-from overfly.model.bundles import Bundle, ControlBundle, DataBundle
-from overfly.model.cloud_forecast import CloudForecast
 from overfly.model.codec import Extensible, Message
-from overfly.model.contact import Contact
 from overfly.model.errors import OverflyError
-from overfly.model.file_description import FileDescription
-from overfly.model.fleet import Fleet, OpCost
+from overfly.model.fleets.almanac import Almanac, FleetVersion
+from overfly.model.fleets.contact import Contact
+from overfly.model.fleets.file_description import FileDescription
+from overfly.model.fleets.fleet import Fleet, OpCost
 from overfly.model.future import Future
-from overfly.model.plan import Output, PlanRequest, Proposal, Reservations
+from overfly.model.jobs.plan import Output, PlanRequest, Proposal, Reservations
+from overfly.model.messaging.bundles import Bundle, ControlBundle, DataBundle
+from overfly.model.operations.cloud_forecast import CloudForecast
 from overfly.model.timeouts import TURN_WALL_S
 
 

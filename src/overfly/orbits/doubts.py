@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.orbits.earth import ground_point
 from overfly.orbits.ephemeris import KNOT_S, Propagator
 

@@ -12,9 +12,9 @@ from typing import NamedTuple
 import numpy as np
 from sgp4.api import WGS72, Satrec, SatrecArray
 
-from overfly.model.almanac import Almanac
-from overfly.model.fleet import Elements, Fleet
-from overfly.model.timeline import Timeline, since, unpack
+from overfly.model.fleets.almanac import Almanac
+from overfly.model.fleets.fleet import Elements, Fleet
+from overfly.model.fleets.timeline import Timeline, since, unpack
 from overfly.orbits.earth import J2000_JD, days_since_j2000, earth_fixed, gmst_rad
 from overfly.orbits.kernel import Floats, Ints, kernel
 from overfly.orbits.lru import LruCache

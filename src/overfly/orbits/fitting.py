@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from overfly.model.fleet import Elements, Fleet
+from overfly.model.fleets.fleet import Elements, Fleet
 from overfly.orbits.earth import days_since_j2000, earth_fixed
 from overfly.orbits.ephemeris import Propagator
 from overfly.orbits.kernel import Floats

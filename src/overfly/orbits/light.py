@@ -6,8 +6,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from overfly.model.job import CAPTURE, Job, Step
-from overfly.model.job_format import MAX_NOT_BEFORE_S
+from overfly.model.jobs.job import CAPTURE, Job, Step
+from overfly.model.jobs.job_format import MAX_NOT_BEFORE_S
 from overfly.model.ports import Clock, next_turn
 from overfly.orbits.earth import daylight, first_lit_noon_s, ground_point
 from overfly.orbits.kernel import Floats

@@ -18,10 +18,10 @@ import numpy as np
 from skyfield.api import load
 from skyfield.sgp4lib import TEME
 
-from overfly.model.element_file import read_epoch
 from overfly.model.errors import InputError
-from overfly.model.fields import shown
-from overfly.model.fleet import Elements, Fleet
+from overfly.model.fleets.element_file import read_epoch
+from overfly.model.fleets.fleet import Elements, Fleet
+from overfly.model.inputs.fields import shown
 from overfly.orbits.earth import days_since_j2000, earth_fixed
 from overfly.orbits.fitting import FEWEST_STATES, SHORTEST_S, WORST_KM, fits_from_the_end
 from overfly.orbits.kernel import Floats

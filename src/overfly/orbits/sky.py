@@ -12,10 +12,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from overfly.model.almanac import Almanac
-from overfly.model.fleet import Elements, Fleet
-from overfly.model.job import Step
-from overfly.model.plan import Target
+from overfly.model.fleets.almanac import Almanac
+from overfly.model.fleets.fleet import Elements, Fleet
+from overfly.model.jobs.job import Step
+from overfly.model.jobs.plan import Target
 from overfly.orbits.earth import ground_point
 from overfly.orbits.ephemeris import Ephemeris, Layer, Orbit, Propagator, layers_from
 from overfly.orbits.kernel import Floats, Ints

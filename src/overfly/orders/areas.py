@@ -22,10 +22,10 @@ from shapely.geometry.base import BaseGeometry
 
 from overfly.imaging.camera import TILE_DEG, tile_bounds, window_of
 from overfly.imaging.grid import KM_PER_DEG, MAX_ACROSS_KM, lon_stretch, wrap_lon
-from overfly.model.decoding import decode_json
 from overfly.model.errors import InputError
-from overfly.model.job import Outline, beside
-from overfly.model.job_format import MAX_OUTLINE_POSITIONS, MIN_OUTLINE_DEG
+from overfly.model.inputs.decoding import decode_json
+from overfly.model.jobs.job import Outline, beside
+from overfly.model.jobs.job_format import MAX_OUTLINE_POSITIONS, MIN_OUTLINE_DEG
 from overfly.orders.budget import fair_share
 from overfly.orders.geojson import parts_of
 

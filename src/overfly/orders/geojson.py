@@ -20,7 +20,7 @@ from numpy.typing import NDArray
 from shapely.geometry.base import BaseGeometry
 
 from overfly.model.errors import InputError
-from overfly.model.fields import shown, suggestion
+from overfly.model.inputs.fields import shown, suggestion
 
 if TYPE_CHECKING:
     from pyproj import Transformer

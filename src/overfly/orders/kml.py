@@ -15,7 +15,7 @@ import shapely
 from shapely.geometry.base import BaseGeometry
 
 from overfly.model.errors import InputError
-from overfly.model.fields import shown
+from overfly.model.inputs.fields import shown
 
 _Position = tuple[float, float]
 _PICTURES = "GroundOverlay", "PhotoOverlay", "ScreenOverlay"

@@ -13,10 +13,10 @@ from msgspec.structs import replace
 
 from overfly.model.codec import Extensible
 from overfly.model.errors import InputError
-from overfly.model.fields import suggestion
-from overfly.model.history import JobHistory
-from overfly.model.job import CAPTURE, CLOUD_MASK, DOWNLINK, IfCloudy, Job, Start, Step
-from overfly.model.job_format import DAYLIGHT_DEG, DEFAULT_DEADLINE_S
+from overfly.model.inputs.fields import suggestion
+from overfly.model.jobs.history import JobHistory
+from overfly.model.jobs.job import CAPTURE, CLOUD_MASK, DOWNLINK, IfCloudy, Job, Start, Step
+from overfly.model.jobs.job_format import DAYLIGHT_DEG, DEFAULT_DEADLINE_S
 
 if TYPE_CHECKING:
     from overfly.orders.areas import Tile

@@ -9,7 +9,7 @@ from statistics import median_high
 from overfly.imaging.camera import TILE_DEG
 from overfly.imaging.grid import KM_PER_DEG
 from overfly.imaging.raster import BANDS
-from overfly.model.fleet import BUILT_IN_OPS, Fleet
+from overfly.model.fleets.fleet import BUILT_IN_OPS, Fleet
 from overfly.orders.recipes import RECIPES, TILE_MB, recipe_named
 
 _LONGEST_DEGREE = 1.005

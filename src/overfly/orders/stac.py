@@ -19,10 +19,10 @@ from overfly.imaging.footprints import footprint
 from overfly.imaging.grid import lon_stretch
 from overfly.imaging.provenance import Provenance
 from overfly.imaging.raster import NEAR_INFRARED, Shot
-from overfly.model.fleet import Fleet
-from overfly.model.history import PlacedStep
-from overfly.model.job import CAPTURE, JobRecord
-from overfly.model.job_format import GEOJSON
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.history import PlacedStep
+from overfly.model.jobs.job import CAPTURE, JobRecord
+from overfly.model.jobs.job_format import GEOJSON
 
 COG_TYPE = "image/tiff; application=geotiff; profile=cloud-optimized"
 EXTENSIONS = {"eo": "1.1.0", "file": "2.1.0", "projection": "2.0.0", "raster": "1.1.0", "view": "1.0.0"}

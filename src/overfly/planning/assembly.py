@@ -9,8 +9,8 @@ from msgspec.structs import replace
 
 from overfly.contacts.routes import Router
 from overfly.model.identity import Era, first_revision
-from overfly.model.job import CAPTURE
-from overfly.model.plan import Demand, FlightNote, Hop, Output, Plan, Route, Target, Task, Transfer
+from overfly.model.jobs.job import CAPTURE
+from overfly.model.jobs.plan import Demand, FlightNote, Hop, Output, Plan, Route, Target, Task, Transfer
 from overfly.planning.placement.draft import Draft, Flow
 from overfly.planning.problem.lifetimes import ended_by_delivery
 from overfly.planning.problem.residual import ResidualPlan

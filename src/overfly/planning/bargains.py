@@ -13,7 +13,7 @@ from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 
-from overfly.model.plan import InTheWay, Plan, PlanRequest
+from overfly.model.jobs.plan import InTheWay, Plan, PlanRequest
 from overfly.model.policy import MovePolicy
 
 _SLOWEST, _SLOWEST_BLUR = 1.68, 0.11

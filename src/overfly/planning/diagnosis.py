@@ -3,11 +3,11 @@
 from datetime import datetime, timedelta
 from typing import NamedTuple
 
-from overfly.model.fleet import Fleet
-from overfly.model.job import Job, Step
-from overfly.model.job_format import MAX_NOT_BEFORE_S
-from overfly.model.plan import Plan, PlanRequest
-from overfly.model.refusals import (
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job import Job, Step
+from overfly.model.jobs.job_format import MAX_NOT_BEFORE_S
+from overfly.model.jobs.plan import Plan, PlanRequest
+from overfly.model.jobs.refusals import (
     Cause,
     LongSteps,
     NoAccess,

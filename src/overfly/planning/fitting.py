@@ -11,10 +11,10 @@ from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
 from overfly.contacts.routes import Router
-from overfly.model.fleet import Fleet
-from overfly.model.job_format import output_sizes_mb
-from overfly.model.plan import Plan, PlanRequest, Reservations
-from overfly.model.refusals import Obstacle, Refusal, SlowUplink
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job_format import output_sizes_mb
+from overfly.model.jobs.plan import Plan, PlanRequest, Reservations
+from overfly.model.jobs.refusals import Obstacle, Refusal, SlowUplink
 from overfly.orbits.sky import Sky
 from overfly.planning import diagnosis
 from overfly.planning.problem.horizon import horizon_s

@@ -17,11 +17,11 @@ backlog falls, those that need least link time first, and all of them ahead of n
 
 import math
 
-from overfly.model.fleet import Fleet
-from overfly.model.job import CAPTURE
-from overfly.model.plan import Plan, PlanRequest
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job import CAPTURE
+from overfly.model.jobs.plan import Plan, PlanRequest
+from overfly.model.jobs.refusals import Obstacle, Refusal, ShortSearch
 from overfly.model.policy import AdmissionPolicy
-from overfly.model.refusals import Obstacle, Refusal, ShortSearch
 from overfly.planning.problem.horizon import beyond_horizon
 from overfly.planning.problem.problem import Problem
 from overfly.resources.ledger import Ledger

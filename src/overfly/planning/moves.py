@@ -28,11 +28,10 @@ from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
 from overfly.contacts.routes import Router
-from overfly.model.almanac import Almanac, FleetVersion
-from overfly.model.cloud_forecast import CloudForecast
-from overfly.model.fleet import Fleet
-from overfly.model.job import CAPTURE
-from overfly.model.plan import (
+from overfly.model.fleets.almanac import Almanac, FleetVersion
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job import CAPTURE
+from overfly.model.jobs.plan import (
     NO_GAIN,
     InTheWay,
     LostPlan,
@@ -43,7 +42,8 @@ from overfly.model.plan import (
     Proposal,
     Reservations,
 )
-from overfly.model.refusals import Obstacle, Refusal
+from overfly.model.jobs.refusals import Obstacle, Refusal
+from overfly.model.operations.cloud_forecast import CloudForecast
 from overfly.planning.bargains import Bargains
 from overfly.planning.patience import Patience
 from overfly.planning.planner import Planner

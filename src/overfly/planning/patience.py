@@ -11,9 +11,9 @@ it chooses its own time, and needs the rest for further looks.
 import numpy as np
 from msgspec.structs import replace
 
-from overfly.model.fleet import Fleet
-from overfly.model.job import CAPTURE
-from overfly.model.plan import PlanRequest
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job import CAPTURE
+from overfly.model.jobs.plan import PlanRequest
 from overfly.orbits.sky import Sky
 from overfly.planning.problem.horizon import HORIZON_S
 from overfly.planning.problem.own_time import is_patient

@@ -10,8 +10,8 @@ A job that seeks a better plan begins with the second of those.
 
 from copy import copy
 
-from overfly.model.plan import Plan, Progress
-from overfly.model.refusals import Refusal
+from overfly.model.jobs.plan import Plan, Progress
+from overfly.model.jobs.refusals import Refusal
 from overfly.planning.problem.problem import Problem
 from overfly.planning.problem.reopen import reopen, repeats_a_guess
 from overfly.planning.problem.residual import ResidualPlan

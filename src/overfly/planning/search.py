@@ -17,8 +17,8 @@ from collections.abc import Collection
 from functools import partial
 
 from overfly.contacts.routes import Router
-from overfly.model.plan import Plan
-from overfly.model.refusals import Cause, Obstacle, Refusal, ShortSearch
+from overfly.model.jobs.plan import Plan
+from overfly.model.jobs.refusals import Cause, Obstacle, Refusal, ShortSearch
 from overfly.orbits.light import allowed_spans
 from overfly.orbits.sky import Sky
 from overfly.planning import diagnosis

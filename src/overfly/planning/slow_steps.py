@@ -16,11 +16,11 @@ from collections.abc import Callable, Mapping
 
 from msgspec.structs import replace
 
-from overfly.model.fleet import Fleet
-from overfly.model.job import Job
-from overfly.model.performance import Performance
-from overfly.model.plan import Output, Plan, PlanRequest
-from overfly.model.refusals import Refusal
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job import Job
+from overfly.model.jobs.plan import Output, Plan, PlanRequest
+from overfly.model.jobs.refusals import Refusal
+from overfly.model.operations.performance import Performance
 from overfly.planning.problem.job_graph import JobGraph
 
 _WIDEST_MARGIN = 5

@@ -6,9 +6,9 @@ Ground control and a study on paper both choose by these rules. `moves.py` plans
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from overfly.model.fleet import Fleet
-from overfly.model.job import Job
-from overfly.model.plan import Movable, Plan
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job import Job
+from overfly.model.jobs.plan import Movable, Plan
 from overfly.model.policy import Policy
 from overfly.orbits.light import allowed_spans
 

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.planning.problem.objective import Objective, marginal_cost, objective_for
 from overfly.planning.problem.prices import Prices
 from overfly.planning.problem.problem import Problem

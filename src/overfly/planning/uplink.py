@@ -16,8 +16,8 @@ from typing import NamedTuple
 
 from overfly.contacts.routes import Reach, Router
 from overfly.model import codec
-from overfly.model.messages import COMPRESS_FROM_BYTES
-from overfly.model.plan import CommandRoute, Hop, Task, Transfer
+from overfly.model.jobs.plan import CommandRoute, Hop, Task, Transfer
+from overfly.model.messaging.messages import COMPRESS_FROM_BYTES
 from overfly.planning.placement.draft import Draft
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import COMMAND_QUEUE

@@ -14,8 +14,8 @@ again from nothing, at no risk. There are three occasions.
 import math
 from collections.abc import Callable, Collection, Iterable, Sequence
 
-from overfly.model.job import CAPTURE
-from overfly.model.plan import Plan, PlanRequest
+from overfly.model.jobs.job import CAPTURE
+from overfly.model.jobs.plan import Plan, PlanRequest
 from overfly.model.policy import MovePolicy, Policy
 from overfly.planning.problem.own_time import chooses_its_look, may_be_called
 from overfly.planning.standings import Standing

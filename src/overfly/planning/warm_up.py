@@ -5,8 +5,8 @@ from datetime import UTC, datetime
 from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
-from overfly.model.almanac import FIRST_VERSION, Almanac, FleetVersion
-from overfly.model.fleet import (
+from overfly.model.fleets.almanac import FIRST_VERSION, Almanac, FleetVersion
+from overfly.model.fleets.fleet import (
     Crosslink,
     Elements,
     Fleet,
@@ -17,8 +17,8 @@ from overfly.model.fleet import (
     Power,
     Station,
 )
-from overfly.model.job import CAPTURE, DOWNLINK, Job, Step
-from overfly.model.plan import Copy, Plan, PlanRequest, Progress
+from overfly.model.jobs.job import CAPTURE, DOWNLINK, Job, Step
+from overfly.model.jobs.plan import Copy, Plan, PlanRequest, Progress
 from overfly.planning.planner import Planner
 from overfly.resources.flight import FlightLog
 

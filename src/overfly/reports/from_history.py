@@ -4,8 +4,8 @@ A history has no detours, and does not say when a command arrived. So the routes
 command's uplink counts as waiting for an access window.
 """
 
-from overfly.model.history import Cause, JobHistory, Revision
-from overfly.model.time_spent import span_s, time_spent_s, unused_steps
+from overfly.model.jobs.history import Cause, JobHistory, Revision
+from overfly.model.jobs.time_spent import span_s, time_spent_s, unused_steps
 from overfly.reports.explanation import Execution, Explanation, Route, Setback, merged
 
 _CAUSES: dict[Cause, str] = {

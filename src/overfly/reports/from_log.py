@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 from msgspec import Struct
 
-from overfly.model.decoding import UNDECODABLE
+from overfly.model.inputs.decoding import UNDECODABLE
 from overfly.reports.explanation import Explanation
 from overfly.runtime.node.operator_log import OPERATOR_LOG
 

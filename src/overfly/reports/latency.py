@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from html import escape
 
-from overfly.model.latency import CAUSES, UNKNOWN, LatencyReport, Split
+from overfly.model.operations.latency import CAUSES, UNKNOWN, LatencyReport, Split
 from overfly.reports.report import document
 from overfly.reports.style import COLOURS
 from overfly.reports.units import minutes

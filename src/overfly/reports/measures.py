@@ -20,9 +20,9 @@ from overfly.audit.job_log import JobLog
 from overfly.audit.outages import ONE_SHOT
 from overfly.audit.record import Summary, gc_paused, read_record
 from overfly.audit.stores import Stores
-from overfly.model.fleet import Fleet
-from overfly.model.job import CAPTURE
-from overfly.model.latency import PARTS
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job import CAPTURE
+from overfly.model.operations.latency import PARTS
 from overfly.processes.parallel import side_by_side
 from overfly.reports.incidents import Comparison, compare
 

@@ -11,7 +11,7 @@ from matplotlib.figure import Figure
 from matplotlib.lines import Line2D
 from matplotlib.ticker import MaxNLocator, PercentFormatter
 
-from overfly.model.latency import PARTS
+from overfly.model.operations.latency import PARTS
 from overfly.reports.explanation import PART_LABELS
 from overfly.reports.measures import Floats, Measures, rank
 from overfly.reports.style import COLOURS, STYLE, as_svg

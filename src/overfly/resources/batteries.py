@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 
 from overfly.contacts.energy import HOUR_S, REFILL_BINS, StandingDrain, Watts, limits_of
 from overfly.contacts.plan import ContactPlan
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.orbits.kernel import Floats
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import CAMERA, PROCESSOR, TRANSMITTER

@@ -10,8 +10,8 @@ import numpy as np
 from numba import njit
 from numpy.typing import NDArray
 
-from overfly.model.fleet import Fleet
-from overfly.model.plan import Demand
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.plan import Demand
 
 CELL_DEG = 1.5
 ROWS, COLUMNS = int(180 / CELL_DEG), int(360 / CELL_DEG)

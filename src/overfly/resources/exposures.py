@@ -14,7 +14,7 @@ from typing import NamedTuple
 import numpy as np
 from numba import njit
 
-from overfly.model.plan import Point, Reservations
+from overfly.model.jobs.plan import Point, Reservations
 from overfly.orbits.kernel import Floats
 from overfly.resources import timelines as tl
 from overfly.resources.timelines import Rows

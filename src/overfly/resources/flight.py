@@ -15,9 +15,9 @@ from msgspec.structs import replace
 from overfly.contacts.energy import HOUR_S, REFILL_BINS, depth_after, limits_of
 from overfly.contacts.plan import ContactPlan
 from overfly.model.codec import Extensible
-from overfly.model.fleet import Fleet
-from overfly.model.overview import BatteryLevel
-from overfly.model.plan import FlightNote, FlightState, Reservations
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.plan import FlightNote, FlightState, Reservations
+from overfly.model.operations.overview import BatteryLevel
 from overfly.orbits.kernel import Floats
 from overfly.orbits.sky import Sky
 from overfly.resources import timelines as tl

@@ -13,7 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 from numba import njit
 
-from overfly.model.fleet import Capabilities, Fleet
+from overfly.model.fleets.fleet import Capabilities, Fleet
 from overfly.resources.timelines import FULL
 
 

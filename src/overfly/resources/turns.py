@@ -14,9 +14,9 @@ from typing import NamedTuple
 import numpy as np
 from numba import njit
 
-from overfly.model.fleet import Camera, Fleet
-from overfly.model.job import Step
-from overfly.model.messages import ON_TIME_S
+from overfly.model.fleets.fleet import Camera, Fleet
+from overfly.model.jobs.job import Step
+from overfly.model.messaging.messages import ON_TIME_S
 from overfly.orbits.earth import surface_km
 from overfly.orbits.ephemeris import interpolate
 from overfly.orbits.kernel import Floats

@@ -6,8 +6,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from overfly.contacts.plan import ContactPlan
-from overfly.model.fleet import Fleet
-from overfly.model.overview import LinkLoad, Load, StoreLoad
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.operations.overview import LinkLoad, Load, StoreLoad
 from overfly.resources.kinds import STORE, TRANSMITTER
 from overfly.resources.ledger import Ledger
 from overfly.resources.timelines import BIN_S, FULL

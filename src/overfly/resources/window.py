@@ -17,7 +17,7 @@ from numba import njit
 from numpy.typing import DTypeLike, NDArray
 
 from overfly.contacts.energy import REFILL_BINS
-from overfly.model.job_format import MAX_NOT_BEFORE_S
+from overfly.model.jobs.job_format import MAX_NOT_BEFORE_S
 from overfly.resources import timelines as tl
 from overfly.resources.timelines import BIN_S, BINS, Ints, Rows
 

@@ -12,8 +12,8 @@ from collections.abc import Coroutine, Iterator, Sequence
 from pathlib import Path
 
 from overfly.model.future import Future, spawn
-from overfly.model.job import JobRecord
-from overfly.model.job_format import key_of, product_file, product_type
+from overfly.model.jobs.job import JobRecord
+from overfly.model.jobs.job_format import key_of, product_file, product_type
 from overfly.model.ports import Clock, sleep
 from overfly.model.timeouts import FROZEN_WALL_S
 from overfly.runs.calls import Call, Caller, Transport

@@ -9,7 +9,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from overfly.model.future import Future
-from overfly.model.job import Answer
+from overfly.model.jobs.job import Answer
 from overfly.model.ports import Clock, sleep
 from overfly.model.timeouts import STUCK_WALL_S
 from overfly.runs.history import HistoryEntry

@@ -6,7 +6,7 @@ from itertools import cycle
 
 from overfly.model.errors import OverflyError
 from overfly.model.future import Future
-from overfly.model.job import Answer
+from overfly.model.jobs.job import Answer
 from overfly.model.ports import Clock, sleep
 from overfly.model.timeouts import BEAT_WALL_S
 from overfly.workloads.changes import FleetChange

@@ -19,11 +19,11 @@ from typing import Any
 import msgspec
 
 from overfly.contacts.plan import ContactPlan
-from overfly.model.almanac import FIRST_VERSION, Almanac, FleetVersion
-from overfly.model.contact import Contact
 from overfly.model.errors import InputError
-from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import copy_fleet, load_fleet
+from overfly.model.fleets.almanac import FIRST_VERSION, Almanac, FleetVersion
+from overfly.model.fleets.contact import Contact
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.fleet_file import copy_fleet, load_fleet
 from overfly.runs.events import EventLog, read_events
 from overfly.runs.history import HistoryEntry
 from overfly.runs.summary import EVENTS, Cost, Summary, summarize

@@ -15,9 +15,9 @@ import msgspec
 from msgspec import Struct
 
 from overfly.model.errors import InputError
-from overfly.model.fleet import Fleet
-from overfly.model.job import Job
-from overfly.model.job_format import parse_job
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job import Job
+from overfly.model.jobs.job_format import parse_job
 from overfly.runs.history import HistoryEntry
 from overfly.workloads.workload import Submission
 

@@ -6,10 +6,10 @@ from pathlib import Path
 import msgspec
 
 from overfly.model import codec
-from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
-from overfly.model.fleet import Fleet
-from overfly.model.numbering import Numbering
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.numbering import Numbering
+from overfly.model.inputs.decoding import UNDECODABLE
 from overfly.runtime.durable import write_durably
 
 _FILE = "ipn-numbers.json"

@@ -8,8 +8,8 @@ import ipaddress
 from collections.abc import Iterator, Mapping
 
 from overfly.contacts.notices import COMMITTED, Notice, NoticeFile
-from overfly.model.almanac import FIRST_DIGEST, Almanac
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.almanac import FIRST_DIGEST, Almanac
+from overfly.model.fleets.fleet import Fleet
 from overfly.runtime.layout import LOOPBACK, Deployment, services_of
 from overfly.security.identity import Address
 from overfly.security.trust import issue_credentials

@@ -12,12 +12,12 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from overfly.model.almanac import FleetVersion
 from overfly.model.codec import Extensible
 from overfly.model.errors import InputError, OverflyError
-from overfly.model.file_description import FileDescription
-from overfly.model.fleet import Fleet, Place
-from overfly.model.variation import EXACT, Variation
+from overfly.model.fleets.almanac import FleetVersion
+from overfly.model.fleets.file_description import FileDescription
+from overfly.model.fleets.fleet import Fleet, Place
+from overfly.model.fleets.variation import EXACT, Variation
 from overfly.runs.events import EventLog
 from overfly.runtime.etcd.address import MemberAddress
 from overfly.runtime.etcd.owner import Owner

@@ -26,8 +26,8 @@ from collections.abc import Callable, Iterable, Sequence
 import psutil
 from msgspec.structs import replace
 
-from overfly.model.fleet import Fleet, Settings
-from overfly.model.messages import ON_TIME_S
+from overfly.model.fleets.fleet import Fleet, Settings
+from overfly.model.messaging.messages import ON_TIME_S
 from overfly.model.overruns import OverrunReports, tolerance_s
 from overfly.model.timeouts import ROUND_WALL_S, SILENT_WALL_S
 from overfly.runtime.clock import MissionClock

@@ -17,8 +17,8 @@ import msgspec
 from msgspec import Struct
 
 from overfly.imaging.named_files import named_files
-from overfly.model.file_description import CHECKSUM, FileDescription, WorldDescription
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.file_description import CHECKSUM, FileDescription, WorldDescription
+from overfly.model.fleets.fleet import Fleet
 
 _FREE_TO_CHANGE = ("name", "policy", "settings", "scenes")
 _LIMITS = (".time_limit_s", ".memory_limit_mb", ".size_limit", "weather.repeats", "weather.clear_elsewhere")

@@ -4,7 +4,7 @@ import mmap
 from enum import IntEnum
 from pathlib import Path
 
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.runtime.durable import make_room
 
 

@@ -5,9 +5,9 @@ from collections.abc import Iterable, Set
 from dataclasses import dataclass, field
 
 from overfly.model.identity import FIRST_ERA
-from overfly.model.job import unneeded_steps
-from overfly.model.messages import Command, Detour, DetourKey, Holding, Report, StepError
-from overfly.model.plan import Output, Task, Transfer
+from overfly.model.jobs.job import unneeded_steps
+from overfly.model.jobs.plan import Output, Task, Transfer
+from overfly.model.messaging.messages import Command, Detour, DetourKey, Holding, Report, StepError
 
 UNDER_WAY_S = 1200
 """A piece may still be on a detour this long after it was due, with relays that count on its origin's copy."""

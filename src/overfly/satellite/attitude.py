@@ -10,9 +10,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from overfly.model.fleet import Camera
-from overfly.model.messages import ON_TIME_S
-from overfly.model.plan import Target, Task
+from overfly.model.fleets.fleet import Camera
+from overfly.model.jobs.plan import Target, Task
+from overfly.model.messaging.messages import ON_TIME_S
 from overfly.model.ports import GaugeReading, Pointing, SatelliteHost
 from overfly.orbits.earth import surface_km
 from overfly.orbits.sky import Sky

@@ -30,10 +30,10 @@ from overfly.contacts.energy import (
     limits_of,
 )
 from overfly.contacts.plan import ContactPlan
-from overfly.model.contact import Contact
-from overfly.model.fleet import Fleet
-from overfly.model.messages import ON_TIME_S
-from overfly.model.plan import BookedPass, Task
+from overfly.model.fleets.contact import Contact
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.plan import BookedPass, Task
+from overfly.model.messaging.messages import ON_TIME_S
 from overfly.model.ports import GaugeReading, SatelliteHost
 from overfly.orbits.kernel import Floats
 from overfly.orbits.lru import LruCache

@@ -20,9 +20,9 @@ later has the slot, in whatever order their commands came, and the other is trea
 
 import math
 
-from overfly.model.messages import ON_TIME_S, Command
+from overfly.model.jobs.plan import Output, Task
+from overfly.model.messaging.messages import ON_TIME_S, Command
 from overfly.model.overruns import Overdue
-from overfly.model.plan import Output, Task
 from overfly.model.ports import Countdown, Host, StepRun
 
 

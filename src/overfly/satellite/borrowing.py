@@ -2,8 +2,8 @@
 
 The rest of a store may stand empty and still be booked, and a relay has no command that would say so. Nor can a spare
 be dropped again when the booked piece comes. So the satellite needs a *loan* of room that no plan has booked: see
-`ground/sequencer/loans.py`. It asks as soon as its share has been too small for any piece, and for more than it has
-refused, since a holder that is refused may not meet it again for an orbit.
+`ground/sequencer/stores/loans.py`. It asks as soon as its share has been too small for any piece, and for more than it
+has refused, since a holder that is refused may not meet it again for an orbit.
 
 If an answer is `UNANSWERED_S` overdue, no leader can be reached, and hardly any new work can reach this satellite
 either. It then lets lone pieces in unasked, but only while that leaves half of its store free for the plans that it
@@ -24,10 +24,10 @@ from collections.abc import Callable
 from overfly.dtn.links import Links
 from overfly.dtn.spare_storage import SpareStorage
 from overfly.dtn.store import Store
-from overfly.model.bundles import Piece, SourceRoute
-from overfly.model.fleet import GROUND
-from overfly.model.messages import Loan
-from overfly.model.plan import Output
+from overfly.model.fleets.fleet import GROUND
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.bundles import Piece, SourceRoute
+from overfly.model.messaging.messages import Loan
 from overfly.model.ports import Host
 from overfly.satellite.taken_room import TakenRoom
 

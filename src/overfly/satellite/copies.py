@@ -28,8 +28,8 @@ it unsure of that.
 A piece that has found no spare for `LONE_S` is *lone*, and comes before new bookings. A peer borrows room for it (see
 `borrowing.py`), so it is offered again to one that has refused it. If contacts end before they have had time for it,
 this satellite says that it is *crowded out*, and gets no new jobs until the piece has left: see
-`ground/sequencer/loans.py`. Repairs of the jobs whose data is here can still fill its contacts for hours. So after
-`STARVED_S` a piece that was crowded out is *starved*, and takes their time: see `dtn/pacing.py`.
+`ground/sequencer/stores/loans.py`. Repairs of the jobs whose data is here can still fill its contacts for hours. So
+after `STARVED_S` a piece that was crowded out is *starved*, and takes their time: see `dtn/pacing.py`.
 
 A copy that a fault has taken comes before the bookings that there are, too. Its spare is *pressing* on any contact by
 whose end the piece would be lone, and takes the time that it needs there: see `dtn/pacing.py`. That takes a sign of the
@@ -48,11 +48,18 @@ from overfly.dtn.custody import MAX_DETOURS, Custody
 from overfly.dtn.index import Held
 from overfly.dtn.links import Links
 from overfly.dtn.store import Store
-from overfly.model.bundles import ControlBundle, DataBundle, SourceRoute
-from overfly.model.contact import Contact
-from overfly.model.fleet import GROUND, Fleet
-from overfly.model.messages import BELIEVE_S, GatherStrays, Holding, Release, SuspectCopies, Unbacked
-from overfly.model.plan import Hop, Output
+from overfly.model.fleets.contact import Contact
+from overfly.model.fleets.fleet import GROUND, Fleet
+from overfly.model.jobs.plan import Hop, Output
+from overfly.model.messaging.bundles import ControlBundle, DataBundle, SourceRoute
+from overfly.model.messaging.messages import (
+    BELIEVE_S,
+    GatherStrays,
+    Holding,
+    Release,
+    SuspectCopies,
+    Unbacked,
+)
 from overfly.model.ports import Host
 from overfly.satellite.assignment import Assignment
 from overfly.satellite.lost_copies import LostCopies, LostCopy

@@ -4,7 +4,7 @@ import math
 from typing import NamedTuple
 
 from overfly.model.identity import FIRST_ERA, Era, JobId
-from overfly.model.messages import Command
+from overfly.model.messaging.messages import Command
 from overfly.model.ports import Clock
 
 REMEMBER_END_S = 3 * 3600

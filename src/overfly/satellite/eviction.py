@@ -18,7 +18,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from overfly.dtn.custody import Custody
 from overfly.dtn.hold_ups import log_hold_up
 from overfly.dtn.store import Store
-from overfly.model.plan import Output, Task
+from overfly.model.jobs.plan import Output, Task
 from overfly.model.ports import Host
 from overfly.satellite.assignment import Assignment
 

@@ -6,7 +6,7 @@ these pieces for no worse off than the hundreds of which it is merely unsure.
 
 from overfly.model import codec
 from overfly.model.codec import Extensible
-from overfly.model.plan import Output
+from overfly.model.jobs.plan import Output
 from overfly.model.ports import Disk
 
 _LOST_COPIES = "lost-copies"

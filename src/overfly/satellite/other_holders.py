@@ -23,12 +23,12 @@ from overfly.dtn.custody import Custody
 from overfly.dtn.index import Held
 from overfly.dtn.store import Store
 from overfly.model import codec
-from overfly.model.decoding import UNDECODABLE
-from overfly.model.fleet import Fleet
-from overfly.model.messages import BELIEVE_S, Holding, Release
-from overfly.model.plan import Output
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.inputs.decoding import UNDECODABLE
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.messages import BELIEVE_S, Holding, Release
+from overfly.model.messaging.vetting import Implausible, check_past, require
 from overfly.model.ports import SatelliteHost
-from overfly.model.vetting import Implausible, check_past, require
 
 ASK_AFTER_S = 3000
 """While a site leads, its word of the other holder mostly comes sooner than this."""

@@ -7,8 +7,8 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from overfly.model.messages import MissedContact, Telemetry
-from overfly.model.performance import LinkMeasurement, StepMeasurement
+from overfly.model.messaging.messages import MissedContact, Telemetry
+from overfly.model.operations.performance import LinkMeasurement, StepMeasurement
 from overfly.model.ports import Clock
 
 TELEMETRY_DELAY_S = 2

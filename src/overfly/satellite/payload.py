@@ -16,14 +16,14 @@ from overfly.dtn.rations import MEMORY_SHARE
 from overfly.dtn.store import Store
 from overfly.imaging.imager import Imager
 from overfly.imaging.raster import Shot
-from overfly.model import fleet as hardware
 from overfly.model.errors import OverflyError
-from overfly.model.fleet import Fleet
-from overfly.model.job_format import limited_mb
-from overfly.model.messages import ON_TIME_S
+from overfly.model.fleets import fleet as hardware
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job_format import limited_mb
+from overfly.model.jobs.plan import Output, Target, Task
+from overfly.model.messaging.messages import ON_TIME_S
+from overfly.model.operations.performance import StepMeasurement
 from overfly.model.overruns import log_overrun
-from overfly.model.performance import StepMeasurement
-from overfly.model.plan import Output, Target, Task
 from overfly.model.ports import SatelliteHost, StepCall, WorkerHost, start_early
 from overfly.orbits.earth import ground_point
 from overfly.orbits.sky import Sky

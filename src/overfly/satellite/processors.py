@@ -8,8 +8,8 @@ by then, which always finds one if the slots fit (interval graph colouring).
 import math
 from collections.abc import Iterator
 
-from overfly.model.messages import Command, Run
-from overfly.model.plan import Output, Task
+from overfly.model.jobs.plan import Output, Task
+from overfly.model.messaging.messages import Command, Run
 from overfly.model.ports import Host
 from overfly.satellite.booked_order import Execution
 from overfly.satellite.unit import Unit, Work

@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterator
 from overfly.dtn.proofs import Sums
 from overfly.imaging.streamed import StreamedCapture
 from overfly.model.errors import OverflyError
-from overfly.model.plan import Output
+from overfly.model.jobs.plan import Output
 from overfly.model.ports import SPOOLS, Host, call_next_turn
 
 

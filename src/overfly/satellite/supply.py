@@ -13,8 +13,8 @@ import dataclasses
 from collections.abc import Callable, Iterable
 from typing import Protocol
 
-from overfly.model.messages import ON_TIME_S
-from overfly.model.plan import Task
+from overfly.model.jobs.plan import Task
+from overfly.model.messaging.messages import ON_TIME_S
 from overfly.model.ports import Host
 from overfly.satellite.battery import GRANT_S, LEAST_GRANT_S, Battery, Load
 from overfly.satellite.booked_order import Execution

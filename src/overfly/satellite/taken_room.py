@@ -1,7 +1,8 @@
 """Names a job that finds no room in this store, with the jobs whose data has overstayed there.
 
-Ground control mostly foresees that, and moves the job: see `ground/sequencer/overstays.py`. But while no site leads,
-this satellite is the only witness. It knows of no bookings, so it goes by what it knows of each job that has data here:
+Ground control mostly foresees that, and moves the job: see `ground/sequencer/stores/overstays.py`. But while no site
+leads, this satellite is the only witness. It knows of no bookings, so it goes by what it knows of each job that has
+data here:
 
 - Lone pieces have come without a loan. The fault is at their sender, or at a node that the sender suspected.
 - The job has been repaired, a piece has missed a contact, or this satellite has restarted.
@@ -13,8 +14,8 @@ from collections.abc import Mapping
 
 from overfly.contacts.routes import Router
 from overfly.dtn.store import Store
-from overfly.model.bundles import SourceRoute
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.messaging.bundles import SourceRoute
 from overfly.model.ports import Host
 from overfly.satellite.assignment import Assignment
 

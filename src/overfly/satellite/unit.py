@@ -16,9 +16,9 @@ from typing import Protocol
 
 from overfly.dtn.hold_ups import log_hold_up
 from overfly.model.future import Future
-from overfly.model.messages import ON_TIME_S, Command, Run
+from overfly.model.jobs.plan import Output, Task
+from overfly.model.messaging.messages import ON_TIME_S, Command, Run
 from overfly.model.overruns import Overdue, log_overrun
-from overfly.model.plan import Output, Task
 from overfly.model.ports import Countdown, Host
 from overfly.satellite.booked_order import BookedOrder, Execution
 

@@ -18,11 +18,12 @@ from overfly.dtn.hold_ups import log_hold_up
 from overfly.dtn.index import Held, holdings_of
 from overfly.dtn.proofs import Maker
 from overfly.imaging.registry import BUILT_IN
-from overfly.model.bundles import Piece, SourceRoute
 from overfly.model.errors import OverflyError, SceneUnreadable
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.identity import JobId
-from overfly.model.messages import (
+from overfly.model.jobs.plan import Output, Task, Transfer
+from overfly.model.messaging.bundles import Piece, SourceRoute
+from overfly.model.messaging.messages import (
     EXPIRY_S,
     ON_TIME_S,
     Command,
@@ -44,10 +45,9 @@ from overfly.model.messages import (
     Telecommand,
     Telemetry,
 )
-from overfly.model.performance import StepMeasurement
-from overfly.model.plan import Output, Task, Transfer
+from overfly.model.messaging.real_sizes import fragments_for
+from overfly.model.operations.performance import StepMeasurement
 from overfly.model.ports import WorkerHost
-from overfly.model.real_sizes import fragments_for
 from overfly.satellite.assignment import Assignment
 from overfly.satellite.battery import Battery
 from overfly.satellite.booked_order import Execution

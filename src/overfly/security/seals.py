@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from overfly.dtn.wire.bundles import node_id
 from overfly.model import codec
 from overfly.model.codec import Extensible
-from overfly.model.decoding import UNDECODABLE
+from overfly.model.inputs.decoding import UNDECODABLE
 from overfly.security.trust import AUTHORITY, certified_node_id
 
 _PURPOSE = b"Overfly seal\0"

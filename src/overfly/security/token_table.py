@@ -18,9 +18,9 @@ from operator import xor
 from msgspec.structs import replace
 
 from overfly.model import codec
+from overfly.model.calls.principal import Principal, Quota
+from overfly.model.calls.sessions import MARK_DIGITS
 from overfly.model.ports import Entry
-from overfly.model.principal import Principal, Quota
-from overfly.model.sessions import MARK_DIGITS
 
 KEY = "tokens"
 

@@ -12,7 +12,7 @@
 - Between reading that table and the swap, the site makes sure that the client is still waiting. So a try that was given
   up changes no token that has been changed since: see `ground/network/tickets.py`. If the table changes, it asks
   again, unless the audit trail shows that only other people's tokens were changed.
-- A change's precondition is checked against the very table that it is swapped for: see `model/preconditions.py`.
+- A change's precondition is checked against the very table that it is swapped for: see `model/calls/preconditions.py`.
 """
 
 import asyncio
@@ -31,13 +31,21 @@ from msgspec.structs import replace
 
 from overfly.aio.bridge import awaited
 from overfly.model import codec
-from overfly.model.backup import TokenHash
+from overfly.model.calls.audit_log import (
+    Act,
+    FixedAction,
+    TrailEntry,
+    count_in,
+    count_key,
+    entry_key,
+    records_of,
+)
+from overfly.model.calls.backup import TokenHash
+from overfly.model.calls.preconditions import Precondition, require, version_of
+from overfly.model.calls.principal import DEFAULT_QUOTA, FIRST_OPERATOR, Principal, Quota, QuotaChange
+from overfly.model.calls.sessions import MARK_DIGITS
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
 from overfly.model.ports import Entry, Records
-from overfly.model.preconditions import Precondition, require, version_of
-from overfly.model.principal import DEFAULT_QUOTA, FIRST_OPERATOR, Principal, Quota, QuotaChange
-from overfly.model.sessions import MARK_DIGITS
-from overfly.model.trail import Act, FixedAction, TrailEntry, count_in, count_key, entry_key, records_of
 from overfly.security.token_table import KEY, ChangedQuota, Slot, Token, TokenTable
 
 FRESH_WALL_S = 1.0

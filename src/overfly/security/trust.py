@@ -30,7 +30,7 @@ from overfly.dtn.proofs import Warrantor
 from overfly.dtn.signatures import satellite_key
 from overfly.dtn.wire.bundles import node_id
 from overfly.model.errors import InputError
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.ports import MakerKeys
 
 AUTHORITY = "ca.pem"

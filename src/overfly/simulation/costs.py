@@ -7,8 +7,8 @@ processes: see `journal/simulated-overload.md`.
 
 from typing import NamedTuple
 
-from overfly.model.job import CAPTURE
-from overfly.model.plan import InTheWay, PlanRequest
+from overfly.model.jobs.job import CAPTURE
+from overfly.model.jobs.plan import InTheWay, PlanRequest
 
 
 class Costs(NamedTuple):

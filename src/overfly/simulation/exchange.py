@@ -22,7 +22,7 @@ from typing import Literal
 from msgspec import Struct
 
 from overfly.model import codec
-from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
+from overfly.model.messaging.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
 from overfly.model.timeouts import SILENT_WALL_S
 from overfly.processes.memory_file import memory_file
 

@@ -12,11 +12,11 @@ from overfly.dtn.proofs import Warrantor
 from overfly.ground.network.inbox import Inbox, Report
 from overfly.ground.network.messages import Message
 from overfly.ground.station import StationCore
-from overfly.model.almanac import Almanac
-from overfly.model.bundles import Bundle
-from overfly.model.contact import Contact
-from overfly.model.file_description import FileDescription
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.almanac import Almanac
+from overfly.model.fleets.contact import Contact
+from overfly.model.fleets.file_description import FileDescription
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.messaging.bundles import Bundle
 from overfly.model.overruns import OverrunReports, tolerance_s
 from overfly.model.ports import (
     STALE_S,

@@ -8,7 +8,7 @@ file. A partition consists of whole shards, so the event files are identical byt
 from collections.abc import Mapping
 from functools import partial
 
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.processes.worker import Worker
 from overfly.runs.record import Record
 from overfly.simulation.exchange import SharedExchange

@@ -11,12 +11,12 @@ from collections.abc import Callable, Sequence
 
 from overfly.ground.site import SiteCore
 from overfly.ground.workers import workers_wanted
-from overfly.model.almanac import FleetVersion
-from overfly.model.cloud_forecast import CloudForecast
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.almanac import FleetVersion
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.future import Future
-from overfly.model.job import CAPTURE
-from overfly.model.plan import InTheWay, PlanRequest, Proposal, Reservations
+from overfly.model.jobs.job import CAPTURE
+from overfly.model.jobs.plan import InTheWay, PlanRequest, Proposal, Reservations
+from overfly.model.operations.cloud_forecast import CloudForecast
 from overfly.simulation.machine import Machine
 from overfly.simulation.replicas import Change, Replicas
 from overfly.simulation.timeline import NOMINAL_SPEED

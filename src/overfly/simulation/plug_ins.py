@@ -9,7 +9,7 @@ import os
 from functools import partial
 
 from overfly.imaging.imager import Imager, PlugInProcess
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.ports import PlugInCall
 from overfly.simulation.timeline import Timeline

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from overfly.model.almanac import FleetVersion
+from overfly.model.fleets.almanac import FleetVersion
 
 
 class SimulatedPublisher:

@@ -16,11 +16,11 @@ from functools import partial
 from overfly.contacts.plan import ContactPlan
 from overfly.dtn.pacing import Pacer
 from overfly.dtn.wire.bundles import overhead_bytes
-from overfly.model.almanac import FIRST_VERSION
-from overfly.model.bundles import Bundle, DataBundle
-from overfly.model.contact import Contact
-from overfly.model.fleet import Fleet
-from overfly.model.variation import Variation
+from overfly.model.fleets.almanac import FIRST_VERSION
+from overfly.model.fleets.contact import Contact
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.variation import Variation
+from overfly.model.messaging.bundles import Bundle, DataBundle
 from overfly.simulation.exchange import Exchange, Frame
 from overfly.simulation.machine import Machine
 from overfly.simulation.noise import Randomness

@@ -14,11 +14,11 @@ from msgspec import Struct
 
 from overfly.contacts.plan import ContactPlan
 from overfly.model import codec
-from overfly.model.almanac import FleetVersion
-from overfly.model.cloud_forecast import CloudForecast
 from overfly.model.errors import OverflyError
-from overfly.model.fleet import Fleet
-from overfly.model.plan import PlanRequest, Proposal, Reservations
+from overfly.model.fleets.almanac import FleetVersion
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.plan import PlanRequest, Proposal, Reservations
+from overfly.model.operations.cloud_forecast import CloudForecast
 from overfly.planning.moves import Proposer
 from overfly.processes.worker import Worker
 

@@ -15,9 +15,9 @@ from overfly.contacts.plan import ContactPlan
 from overfly.ground.workers import shards_wanted, workers_wanted
 from overfly.imaging.imager import check_ops
 from overfly.imaging.registry import not_installed
-from overfly.model.almanac import Almanac
-from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import load_fleet, with_files_copied
+from overfly.model.fleets.almanac import Almanac
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.fleet_file import load_fleet, with_files_copied
 from overfly.model.future import spawn
 from overfly.planning.warm_up import warm_up
 from overfly.processes.parallel import usable_cores

@@ -14,7 +14,7 @@ from overfly.ground.site import shard_core
 from overfly.ground.stream.messages import ToSequencer, ToShard
 from overfly.model import codec
 from overfly.model.codec import Message
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.overruns import OverrunReports, log_overrun, tolerance_s
 from overfly.model.ports import Seat, ShardLoss
 from overfly.model.timeouts import CALL_WALL_S

@@ -20,7 +20,7 @@ from overfly.ground.site import shard_core
 from overfly.ground.stream.messages import ToSequencer, ToShard
 from overfly.model import codec
 from overfly.model.codec import Message
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.ports import Seat
 from overfly.processes.worker import Worker
 from overfly.simulation.machine import Machine

@@ -10,14 +10,14 @@ from overfly.ground.service.jobs import JobService
 from overfly.ground.site import SiteCore, site_core, station_core
 from overfly.ground.station import StationCore
 from overfly.imaging.computer import OnBoardComputer
-from overfly.model.almanac import Almanac, FleetVersion
-from overfly.model.fleet import Fleet
+from overfly.model.calls.principal import FIRST_OPERATOR, Principal
+from overfly.model.fleets.almanac import Almanac, FleetVersion
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.variation import EXACT, Variation
 from overfly.model.future import Future, spawn
-from overfly.model.job import Answer
-from overfly.model.plan import PlanRequest
+from overfly.model.jobs.job import Answer
+from overfly.model.jobs.plan import PlanRequest
 from overfly.model.ports import Seat
-from overfly.model.principal import FIRST_OPERATOR, Principal
-from overfly.model.variation import EXACT, Variation
 from overfly.runs.calls import Call
 from overfly.satellite.core import SatelliteCore
 from overfly.simulation.costs import Costs

@@ -11,8 +11,8 @@ import re
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
 
-from overfly.model.decoding import decode_toml
 from overfly.model.errors import InputError
+from overfly.model.inputs.decoding import decode_toml
 
 Table = dict[str, Any]
 

@@ -12,11 +12,11 @@ from msgspec import Struct
 
 from overfly.model import codec
 from overfly.model.errors import InputError
-from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import load_fleet
-from overfly.model.job import Job
-from overfly.model.job_format import parse_job
-from overfly.model.variation import Variation
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.fleets.variation import Variation
+from overfly.model.jobs.job import Job
+from overfly.model.jobs.job_format import parse_job
 from overfly.orbits.light import start_of
 from overfly.studies.study import Generator
 from overfly.workloads.faults import read_faults, write_faults

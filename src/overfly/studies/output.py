@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from html import escape
 from pathlib import Path
 
-from overfly.model.own_files import refuse_taken
+from overfly.model.inputs.own_files import refuse_taken
 from overfly.studies.child import Failure
 from overfly.studies.plots import plots
 from overfly.studies.results import Results

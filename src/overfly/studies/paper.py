@@ -10,11 +10,11 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
-from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import load_fleet
-from overfly.model.job import Job
-from overfly.model.plan import Copy, InTheWay, Plan, PlanRequest, Progress, Proposal, Reservations
-from overfly.model.refusals import Refusal
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.jobs.job import Job
+from overfly.model.jobs.plan import Copy, InTheWay, Plan, PlanRequest, Progress, Proposal, Reservations
+from overfly.model.jobs.refusals import Refusal
 from overfly.orbits.light import start_of
 from overfly.planning.moves import Proposer
 from overfly.planning.standings import Standing, movable

@@ -8,8 +8,8 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta, Struct
 
-from overfly.model.decoding import read_toml
 from overfly.model.errors import InputError
+from overfly.model.inputs.decoding import read_toml
 from overfly.studies.changes import suggest
 
 Positive = Annotated[float, Meta(gt=0, le=1e9)]

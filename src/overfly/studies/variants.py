@@ -10,14 +10,14 @@ import tomli_w
 from msgspec import Struct
 from msgspec.structs import asdict, replace
 
-from overfly.model.decoding import read_toml
 from overfly.model.errors import InputError
-from overfly.model.fields import convert
-from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import load_fleet, parse_fleet
-from overfly.model.job_format import parse_job
-from overfly.model.scene_files import gather_scenes, scenes_at
-from overfly.model.variation import EXACT, Variation
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.fleet_file import load_fleet, parse_fleet
+from overfly.model.fleets.scene_files import gather_scenes, scenes_at
+from overfly.model.fleets.variation import EXACT, Variation
+from overfly.model.inputs.decoding import read_toml
+from overfly.model.inputs.fields import convert
+from overfly.model.jobs.job_format import parse_job
 from overfly.studies.changes import Change, Table, describe, is_number, parse_axis, parse_change
 from overfly.studies.inputs import FAULTS, FLEET, WORKLOAD, Inputs, first_hours, valid_jobs
 from overfly.studies.study import Generator, Study

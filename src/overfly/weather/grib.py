@@ -15,8 +15,15 @@ import rasterio
 from rasterio.enums import Resampling
 from rasterio.errors import RasterioError
 
-from overfly.model.cloud_forecast import MOST_TIMES, MOST_VALUES, NO_VALUE, STEP_PERCENT, CloudForecast, Grid
 from overfly.model.errors import InputError
+from overfly.model.operations.cloud_forecast import (
+    MOST_TIMES,
+    MOST_VALUES,
+    NO_VALUE,
+    STEP_PERCENT,
+    CloudForecast,
+    Grid,
+)
 from overfly.orbits.kernel import Floats
 from overfly.orbits.lru import LruCache
 from overfly.weather.gridded import GriddedCover, Layer

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from overfly.model.cloud_forecast import NO_VALUE, CloudForecast, Grid
+from overfly.model.operations.cloud_forecast import NO_VALUE, CloudForecast, Grid
 from overfly.orbits.kernel import Floats
 
 _LONGEST_GAP_S = 86_400

@@ -9,15 +9,15 @@ from msgspec import Struct, field
 from msgspec.structs import asdict, replace
 
 from overfly.imaging.named_files import named_files
-from overfly.model.almanac import Almanac, FleetVersion
-from overfly.model.decoding import decode_toml, read_text
-from overfly.model.element_file import omm_json
 from overfly.model.errors import InputError
-from overfly.model.fields import Text, convert
-from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import load_fleet
-from overfly.model.new_orbits import require_same_files, require_same_rules
-from overfly.model.roster import RosterChange
+from overfly.model.fleets.almanac import Almanac, FleetVersion
+from overfly.model.fleets.element_file import omm_json
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.fleets.new_orbits import require_same_files, require_same_rules
+from overfly.model.fleets.roster import RosterChange
+from overfly.model.inputs.decoding import decode_toml, read_text
+from overfly.model.inputs.fields import Text, convert
 from overfly.workloads.lines import Seconds, read_timed
 
 

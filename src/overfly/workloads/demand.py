@@ -11,8 +11,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from overfly.model.errors import InputError
-from overfly.model.job import CAPTURE
-from overfly.model.job_format import DAYLIGHT_DEG
+from overfly.model.jobs.job import CAPTURE
+from overfly.model.jobs.job_format import DAYLIGHT_DEG
 from overfly.workloads.generate import TILE_DEG, Place, grid_steps
 from overfly.workloads.workload import Submission
 

@@ -11,9 +11,9 @@ from typing import Literal
 from msgspec import Struct, to_builtins
 
 from overfly.model.errors import InputError
-from overfly.model.fields import convert, shown, suggestion
-from overfly.model.fleet import Fleet
-from overfly.model.variation import EXACT, Variation
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.variation import EXACT, Variation
+from overfly.model.inputs.fields import convert, shown, suggestion
 from overfly.workloads.lines import Seconds, read_timed, write_timed
 
 Kind = Literal["reboot", "dropout", "rollback", "pause", "blackout", "miss", "isolate", "corrupt", "damage"]

@@ -13,9 +13,9 @@ from typing import Literal
 from msgspec import Struct
 
 from overfly.model.errors import InputError
-from overfly.model.fleet import Fleet
-from overfly.model.job import CAPTURE, Step
-from overfly.model.job_format import DAYLIGHT_DEG, DEFAULT_DEADLINE_S
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job import CAPTURE, Step
+from overfly.model.jobs.job_format import DAYLIGHT_DEG, DEFAULT_DEADLINE_S
 from overfly.orbits.light import allowed_spans
 from overfly.workloads.faults import Fault
 from overfly.workloads.workload import Submission

@@ -9,9 +9,9 @@ from typing import Annotated, Any
 
 from msgspec import Meta, Struct
 
-from overfly.model.decoding import decode_json, read_bytes, text_of
 from overfly.model.errors import InputError
-from overfly.model.fields import check_typos, convert
+from overfly.model.inputs.decoding import decode_json, read_bytes, text_of
+from overfly.model.inputs.fields import check_typos, convert
 
 MAX_TIME_S = 10 * 366 * 86_400
 Seconds = Annotated[float, Meta(ge=0, le=MAX_TIME_S)]

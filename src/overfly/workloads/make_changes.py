@@ -15,9 +15,9 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from overfly.model.errors import InputError
-from overfly.model.fleet import Elements, Fleet, Station
-from overfly.model.fleet_file import copy_fleet, load_fleet
-from overfly.model.roster import most_leaving
+from overfly.model.fleets.fleet import Elements, Fleet, Station
+from overfly.model.fleets.fleet_file import copy_fleet, load_fleet
+from overfly.model.fleets.roster import most_leaving
 from overfly.workloads.changes import write_version
 from overfly.workloads.lines import write_timed
 

@@ -12,9 +12,9 @@ from typing import Any
 from msgspec import Struct, field
 
 from overfly.model.errors import InputError
-from overfly.model.fields import convert
-from overfly.model.fleet import Fleet
-from overfly.model.job_format import parse_job
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.inputs.fields import convert
+from overfly.model.jobs.job_format import parse_job
 from overfly.orbits.light import start_of
 from overfly.workloads.lines import Seconds, read_timed, write_timed
 

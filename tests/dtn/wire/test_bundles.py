@@ -9,10 +9,10 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from overfly.dtn.wire.bundles import Codec, WireError, node_id, overhead_bytes
-from overfly.model.bundles import Bundle, CustodySignal, DataBundle
 from overfly.model.errors import InputError
-from overfly.model.fields import convert
-from overfly.model.fleet import Settings
+from overfly.model.fleets.fleet import Settings
+from overfly.model.inputs.fields import convert
+from overfly.model.messaging.bundles import Bundle, CustodySignal, DataBundle
 from tests.dtn.samples import FLEET, A, B, control_bundle, data_bundle
 from tests.dtn.wire.foreign import framed
 

@@ -8,7 +8,7 @@ import pytest
 
 from overfly.dtn.wire.blocks import unframe
 from overfly.dtn.wire.bundles import Codec
-from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
+from overfly.model.messaging.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
 from overfly.simulation.exchange import Frame
 from tests.dtn.wire import hdtn
 from tests.simulation.stage import Stage, chain

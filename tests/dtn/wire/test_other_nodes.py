@@ -11,9 +11,9 @@ from msgspec.structs import replace
 from overfly.dtn.wire.blocks import MAX_BLOCKS
 from overfly.dtn.wire.bundles import Codec, WireError
 from overfly.dtn.wire.reassembly import Reassembly
-from overfly.model.bundles import Bundle, CustodySignal
-from overfly.model.file_description import difference
-from overfly.model.fleet import Settings
+from overfly.model.fleets.file_description import difference
+from overfly.model.fleets.fleet import Settings
+from overfly.model.messaging.bundles import Bundle, CustodySignal
 from overfly.runtime.same_world import describe_world
 from tests.dtn.samples import FLEET, A, B, C, control_bundle, data_bundle
 from tests.dtn.wire.foreign import crc, fields_of, fragment, framed, with_crcs

@@ -3,7 +3,7 @@
 import pytest
 
 from overfly.ground.estimation.failure_detector import FailureDetector
-from overfly.model.messages import MissedContact
+from overfly.model.messaging.messages import MissedContact
 from overfly.model.policy import DetectionPolicy
 
 POLICY = DetectionPolicy()

@@ -5,8 +5,8 @@ import math
 from msgspec.structs import replace
 
 from overfly.ground.estimation.holders import Holders
-from overfly.model.fleet import GROUND
-from overfly.model.messages import Holding
+from overfly.model.fleets.fleet import GROUND
+from overfly.model.messaging.messages import Holding
 from tests.ground.one_job import CAMERA, CAPTURE, MERGER, PLAN, PRODUCT, SITE, STATION, Ground
 
 WHOLE = Holding(CAPTURE, (0, 1))

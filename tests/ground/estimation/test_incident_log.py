@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from overfly.ground.estimation.incidents import MAX_DOUBT_S, IncidentLog
-from overfly.model.messages import MissedContact
+from overfly.model.messaging.messages import MissedContact
 from tests.ground.one_job import CAMERA, FLEET, MERGER, OTHER, RELAY, WITNESS, Ground, HandClock
 
 

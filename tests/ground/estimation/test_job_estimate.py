@@ -12,9 +12,9 @@ from overfly.ground.estimation.timetable import Outlook
 from overfly.ground.jobs.attempts import Attempts
 from overfly.ground.jobs.copies import Copies
 from overfly.ground.network.messages import Arrival, StationReport
-from overfly.model.fleet import GROUND
-from overfly.model.messages import Detour, Holding, Run
-from overfly.model.plan import Hop, Transfer
+from overfly.model.fleets.fleet import GROUND
+from overfly.model.jobs.plan import Hop, Transfer
+from overfly.model.messaging.messages import Detour, Holding, Run
 from tests.ground.one_job import (
     CAMERA,
     CAPTURE,

@@ -6,9 +6,9 @@ import pytest
 
 from overfly.ground.estimation.performance import PerformanceEstimator
 from overfly.ground.estimation.slips import Slips
-from overfly.model.history import Revision
-from overfly.model.job import Delivery, JobRecord, Status
-from overfly.model.performance import LinkMeasurement, StepMeasurement
+from overfly.model.jobs.history import Revision
+from overfly.model.jobs.job import Delivery, JobRecord, Status
+from overfly.model.operations.performance import LinkMeasurement, StepMeasurement
 from tests.fleets import small
 
 MEMORY = 200

@@ -2,8 +2,8 @@
 
 from overfly.ground.estimation.holders import Holders
 from overfly.ground.estimation.telemetry import JobTelemetry
-from overfly.model.messages import Detour, Holding, Report, Telemetry
-from overfly.model.plan import Output
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.messages import Detour, Holding, Report, Telemetry
 from tests.ground.one_job import Ground
 
 OUTPUT = Output("port-17", "ortho", 1)

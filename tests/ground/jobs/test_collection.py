@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from overfly.ground.jobs.actions import Action
 from overfly.ground.jobs.collection import SLOT_WAIT_S, STRANDED_S, TRANSITIONS, Change, Collection, Phase
 from overfly.ground.network.messages import Arrival, StationReport
-from overfly.model.plan import Plan
+from overfly.model.jobs.plan import Plan
 from tests.ground.jobs.transcript import Transcript
 from tests.ground.one_job import FLEET, JOB, LEADER, PLAN, PRODUCT, SITE, STATION
 

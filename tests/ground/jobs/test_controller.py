@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from overfly.ground.jobs.controller import State, UnexpectedEvent
 from overfly.ground.jobs.credence import Credence
 from overfly.ground.jobs.events import CancelRequested, NodeChanged, Started, TimerFired, Unconfirmed
-from overfly.model.messages import Run, StepError
+from overfly.model.messaging.messages import Run, StepError
 from tests.ground.jobs.transcript import RECORD, Transcript, recapture
 from tests.ground.one_job import CAMERA, CAPTURE, DELIVERY, LEADER, MERGER, PRODUCT, SITE, STATION
 

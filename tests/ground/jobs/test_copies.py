@@ -10,7 +10,7 @@ from overfly.ground.estimation.job_estimate import JobEstimate
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.attempts import Attempts
 from overfly.ground.jobs.copies import Copies
-from overfly.model.messages import Holding, Sending
+from overfly.model.messaging.messages import Holding, Sending
 from tests.ground.jobs.transcript import recapture
 from tests.ground.one_job import CAMERA, CAPTURE, FLEET, JOB, MERGER, OTHER, PLAN, PRODUCT, STATION, Ground
 

@@ -3,8 +3,8 @@
 import pytest
 
 from overfly.ground.jobs.events import NodeChanged
-from overfly.model.messages import MissedContact
-from overfly.model.refusals import Obstacle, Refusal
+from overfly.model.jobs.refusals import Obstacle, Refusal
+from overfly.model.messaging.messages import MissedContact
 from tests.ground.jobs.transcript import Transcript
 from tests.ground.one_job import FLEET, RELAY, STATION
 

@@ -9,8 +9,8 @@ from msgspec.structs import replace
 from overfly.ground.jobs.controller import State
 from overfly.ground.jobs.events import NodeChanged, Planned, Started, TimerFired
 from overfly.ground.network.messages import Heartbeat
+from overfly.model.jobs.refusals import Obstacle, Refusal
 from overfly.model.policy import RepairPolicy
-from overfly.model.refusals import Obstacle, Refusal
 from tests.ground.jobs.transcript import LIVE, RECORD, Transcript
 from tests.ground.one_job import DELIVERY, FLEET, MERGER, RELAY, SITE, STATION
 

@@ -5,9 +5,9 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from overfly.model.messages import Detour, Holding, Run
-from overfly.model.performance import Factor, Performance
-from overfly.model.plan import Hop
+from overfly.model.jobs.plan import Hop
+from overfly.model.messaging.messages import Detour, Holding, Run
+from overfly.model.operations.performance import Factor, Performance
 from tests.ground.jobs.transcript import LIVE, RECORD, Transcript, recapture
 from tests.ground.one_job import CAMERA, CAPTURE, MERGER, PRODUCT, RELAY
 

@@ -3,7 +3,7 @@
 from overfly.ground.estimation.holders import Holders
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.losses import Losses
-from overfly.model.messages import Holding
+from overfly.model.messaging.messages import Holding
 from tests.ground.one_job import CAMERA, CAPTURE, MERGER, PLAN, PRODUCT, RELAY, Ground
 
 

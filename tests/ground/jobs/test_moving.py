@@ -4,10 +4,10 @@ from msgspec.structs import replace
 
 from overfly.ground.jobs.actions import SendToSatellite
 from overfly.ground.jobs.events import CancelRequested, Moved, Started, TimerFired
-from overfly.model.messages import (
+from overfly.model.jobs.plan import CommandRoute, Hop
+from overfly.model.messaging.messages import (
     Holding,
 )
-from overfly.model.plan import CommandRoute, Hop
 from tests.ground.jobs.transcript import LIVE, RECORD, Transcript, recapture
 from tests.ground.one_job import CAMERA, CAPTURE, MERGER, OTHER, PLAN, RELAY, SITE, uplink
 

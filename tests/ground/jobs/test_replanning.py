@@ -9,18 +9,18 @@ from msgspec.structs import replace
 from overfly.ground.jobs import events
 from overfly.ground.jobs.actions import Log, RequestPlan, Terms
 from overfly.ground.jobs.events import NodeChanged, OutageAnnounced, Started
-from overfly.model.history import Revision
-from overfly.model.messages import (
+from overfly.model.jobs.history import Revision
+from overfly.model.jobs.plan import Copy, Output
+from overfly.model.jobs.refusals import Obstacle, Refusal
+from overfly.model.messaging.messages import (
     Holding,
     LonePieces,
     MissedContact,
     Run,
     Telemetry,
 )
-from overfly.model.outage import PlannedOutage
-from overfly.model.plan import Copy, Output
+from overfly.model.operations.outage import PlannedOutage
 from overfly.model.policy import RepairPolicy
-from overfly.model.refusals import Obstacle, Refusal
 from tests.ground.jobs.transcript import LIVE, RECORD, Transcript, recapture
 from tests.ground.one_job import CAMERA, CAPTURE, MERGER, OTHER, PLAN, RELAY, SITE, WITNESS, uplink
 

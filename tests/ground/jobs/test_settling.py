@@ -4,8 +4,8 @@ from msgspec.structs import replace
 
 from overfly.ground.jobs.events import Reported
 from overfly.ground.network.messages import StationReport
-from overfly.model.messages import Holding, Run
-from overfly.model.refusals import Obstacle, Refusal
+from overfly.model.jobs.refusals import Obstacle, Refusal
+from overfly.model.messaging.messages import Holding, Run
 from tests.ground.jobs.transcript import LIVE, Transcript, recapture
 from tests.ground.one_job import CAMERA, CAPTURE, FLEET, JOB, PLAN, PRODUCT, STATION
 

@@ -1,7 +1,7 @@
 """The route of a piece that may be merely late is blamed only on evidence, or when the deadline leaves no choice."""
 
 from overfly.ground.jobs import events
-from overfly.model.messages import Detour, Run
+from overfly.model.messaging.messages import Detour, Run
 from tests.ground.jobs.test_lateness import HAS_INPUT, doubted, plans, varied
 from tests.ground.jobs.transcript import RECORD, Transcript, recapture
 from tests.ground.one_job import CAMERA, CAPTURE, MERGER, PRODUCT, RELAY

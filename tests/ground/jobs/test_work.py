@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from overfly.ground.estimation.job_estimate import JobEstimate
 from overfly.ground.jobs.losses import Losses
-from overfly.model.messages import BELIEVE_S, Holding
-from overfly.model.plan import Output
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.messages import BELIEVE_S, Holding
 from tests.ground.jobs.test_copies import OTHERS, SLOW, Owner
 from tests.ground.jobs.test_losses import Watcher
 from tests.ground.jobs.transcript import Transcript, recapture

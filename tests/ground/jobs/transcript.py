@@ -9,9 +9,11 @@ from overfly.ground.jobs import events
 from overfly.ground.jobs.controller import JobController
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.uplink import Awaited
-from overfly.model.history import Revision
-from overfly.model.job import JobRecord
-from overfly.model.messages import (
+from overfly.model.jobs.history import Revision
+from overfly.model.jobs.job import JobRecord
+from overfly.model.jobs.plan import CommandRoute, Output, Plan
+from overfly.model.jobs.refusals import Refusal
+from overfly.model.messaging.messages import (
     EndJobs,
     Execute,
     NoteSightings,
@@ -19,8 +21,6 @@ from overfly.model.messages import (
     SendSpares,
     SuspectCopies,
 )
-from overfly.model.plan import CommandRoute, Output, Plan
-from overfly.model.refusals import Refusal
 from tests.ground.one_job import (
     CAMERA,
     JOB,

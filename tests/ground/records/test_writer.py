@@ -9,7 +9,7 @@ from overfly.ground.records.schema import BATCH, LEADER
 from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future, spawn
-from overfly.model.job import JobRecord
+from overfly.model.jobs.job import JobRecord
 
 TERM = 7
 

@@ -18,13 +18,13 @@ from overfly.contacts.plan import ContactPlan
 from overfly.dtn.index import Held
 from overfly.dtn.proofs import Maker, Warrantor
 from overfly.model import codec
-from overfly.model.almanac import FleetVersion, basis_of
-from overfly.model.bundles import Piece
 from overfly.model.errors import InputError, Refused
-from overfly.model.fleet_file import load_fleet
-from overfly.model.plan import Output
+from overfly.model.fleets.almanac import FleetVersion, basis_of
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.fleets.roster import RosterChange
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.bundles import Piece
 from overfly.model.ports import PIECES
-from overfly.model.roster import RosterChange
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.cluster import credentials
 from overfly.runtime.cluster import host as hosting

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from overfly.aio.rpc import Channel, Streams
 from overfly.dtn.signatures import Signer, satellite_key
-from overfly.model.messages import (
+from overfly.model.messaging.messages import (
     Poll,
     Telemetry,
 )

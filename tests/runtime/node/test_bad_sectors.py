@@ -14,7 +14,7 @@ from overfly.dtn.store import Store
 from overfly.model.errors import InputError
 from overfly.model.identity import JobId
 from overfly.model.inventory import Damaged
-from overfly.model.plan import Output
+from overfly.model.jobs.plan import Output
 from overfly.model.ports import DAMAGE, PRODUCTS
 from overfly.runs.events import EventLog, read_events
 from overfly.runtime.cluster.merge import _join_events

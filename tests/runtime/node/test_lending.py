@@ -14,10 +14,10 @@ import uvloop
 
 from overfly.aio.bridge import awaited
 from overfly.model.errors import Unavailable
-from overfly.model.plan import Plan, Reservations
-from overfly.model.refusals import Refusal
+from overfly.model.jobs.plan import Plan, Reservations
+from overfly.model.jobs.refusals import Refusal
 from overfly.runtime.layout import lay_out_locally
-from overfly.runtime.node.lending import Borrower, Lender
+from overfly.runtime.node.lending import Lender, RemotePlanners
 from overfly.runtime.node.planners import Loan, PlannerPool, start_fork_server
 from overfly.runtime.node.terrestrial import OFFER, Terrestrial
 from overfly.security.rejections import Rejections
@@ -35,7 +35,7 @@ class Site:
         self.leads, self.is_cut = True, False
         self.events: list[str] = []
         self.pool = PlannerPool(fork_server, self._log, lambda: None)
-        self.borrower = Borrower(self.pool, lambda _: self.is_cut, self._log)
+        self.borrower = RemotePlanners(self.pool, lambda _: self.is_cut, self._log)
         network.on_stream[OFFER] = self.borrower.hear
         network.start(lambda *_: None)
 

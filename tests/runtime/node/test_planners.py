@@ -15,11 +15,11 @@ import uvloop
 from msgspec.structs import replace
 
 from overfly.aio.bridge import awaited
-from overfly.model.almanac import Almanac
 from overfly.model.errors import Unavailable
-from overfly.model.job import Job
-from overfly.model.plan import Movable, Plan, PlanRequest, Progress, Proposal, Reservations
-from overfly.model.refusals import InternalError, Obstacle, Refusal
+from overfly.model.fleets.almanac import Almanac
+from overfly.model.jobs.job import Job
+from overfly.model.jobs.plan import Movable, Plan, PlanRequest, Progress, Proposal, Reservations
+from overfly.model.jobs.refusals import InternalError, Obstacle, Refusal
 from overfly.runtime.node import planners
 from overfly.runtime.node.planners import PlannerPool, start_fork_server
 

@@ -5,7 +5,7 @@ from pathlib import Path
 from unittest.mock import Mock
 
 from overfly.dtn.store import SETTLE_S, Store
-from overfly.model.plan import Output
+from overfly.model.jobs.plan import Output
 from overfly.model.ports import PIECES
 from overfly.runtime.node.disk import SqliteDisk, holds
 from overfly.simulation.machine import Machine

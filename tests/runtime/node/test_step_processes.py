@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from overfly.aio.bridge import awaited
 from overfly.imaging.imager import Imager
 from overfly.model.errors import OverflyError
-from overfly.model.fleet import Ground
+from overfly.model.fleets.fleet import Ground
 from overfly.model.ports import PlugInCall
 from overfly.runtime.node import step_processes
 from overfly.runtime.node.step_processes import StepProcesses, fork_step_processes

@@ -6,7 +6,7 @@ from unittest.mock import Mock
 import pytest
 
 from overfly.contacts.plan import ContactPlan
-from overfly.model.almanac import Almanac
+from overfly.model.fleets.almanac import Almanac
 from overfly.runtime.node import ports
 from tests.fleets import small
 from tests.simulation.test_refits import draft_of, with_stores

@@ -5,7 +5,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from overfly.contacts.notices import COMMITTED, Notice, NoticeFile
-from overfly.model.almanac import Almanac, FleetVersion, basis_of
+from overfly.model.fleets.almanac import Almanac, FleetVersion, basis_of
 from overfly.runtime.node.true_orbits import TrueOrbits
 from tests.fleets import small
 

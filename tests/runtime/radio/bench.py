@@ -10,10 +10,10 @@ from pathlib import Path
 
 import uvloop
 
-from overfly.model.almanac import FIRST_VERSION
-from overfly.model.bundles import Bundle, ControlBundle, DataBundle
-from overfly.model.contact import Contact
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.almanac import FIRST_VERSION
+from overfly.model.fleets.contact import Contact
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.messaging.bundles import Bundle, ControlBundle, DataBundle
 from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.runtime.radio.radio import Radio
 from overfly.security.identity import Identity

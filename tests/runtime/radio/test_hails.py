@@ -4,8 +4,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from overfly.model.contact import Contact
-from overfly.model.fleet import Fleet, Settings
+from overfly.model.fleets.contact import Contact
+from overfly.model.fleets.fleet import Fleet, Settings
 from tests.dtn.samples import FLEET, STATION, A, B, control_bundle
 from tests.runtime.radio.bench import Bench, Listener, on_bench
 

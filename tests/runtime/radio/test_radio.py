@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from overfly.dtn.wire.bundles import Codec, node_id
 from overfly.dtn.wire.messages import END, START, Init, Segment
-from overfly.model.bundles import Bundle, CustodySignal, DataBundle
+from overfly.model.messaging.bundles import Bundle, CustodySignal, DataBundle
 from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.runtime.radio.proofs import Proofs
 from tests.dtn.samples import FLEET, A, B, C, control_bundle, data_bundle

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from overfly.model.bundles import CustodySignal, DataBundle
+from overfly.model.messaging.bundles import CustodySignal, DataBundle
 from tests.dtn.samples import A, B, control_bundle, data_bundle
 from tests.runtime.radio.bench import Bench, on_bench
 

@@ -10,7 +10,7 @@ import traceback
 
 from starlette.types import ASGIApp, Receive, Scope, Send
 
-from overfly.api.access import STAPI
+from overfly.api.guards.access import STAPI
 from overfly.ground.service.jobs import JobService
 
 DOCS = "/docs/stapi"

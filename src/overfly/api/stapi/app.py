@@ -20,7 +20,7 @@ from starlette.responses import RedirectResponse
 from starlette.types import ASGIApp, Receive, Scope, Send
 
 from overfly.api.description import MEANINGS, offline_app, with_token
-from overfly.api.limits import replaying
+from overfly.api.guards.limits import replaying
 from overfly.api.replies import as_http_errors, as_json, json_body, refuse_other_parameters, segment_of
 from overfly.api.stapi.filters import Constraints
 from overfly.api.stapi.geometry import GeometryWorker
@@ -28,7 +28,7 @@ from overfly.api.stapi.opportunities import Opportunities, PlanSummary
 from overfly.api.stapi.orders import Orders
 from overfly.api.stapi.requests import FILTER, Failure, Parameters, closed
 from overfly.ground.service.jobs import JobService
-from overfly.model.fields import suggestion
+from overfly.model.inputs.fields import suggestion
 from overfly.orders.geojson import WGS_84, bbox_of, crs_of
 from overfly.orders.recipes import RECIPES
 

@@ -12,8 +12,8 @@ from fastapi import HTTPException
 from pydantic import Field
 from stapi_pydantic import Queryables
 
-from overfly.model.job import Step
-from overfly.model.job_format import DAYLIGHT_DEG
+from overfly.model.jobs.job import Step
+from overfly.model.jobs.job_format import DAYLIGHT_DEG
 
 _STRICTER = 1e-6
 """`<` is taken as `<=` of a value that is so much less."""

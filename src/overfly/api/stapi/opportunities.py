@@ -16,7 +16,7 @@ from stapi_fastapi.routers.product_router import ProductRouter
 from stapi_pydantic import Link, Opportunity, OpportunityPayload, OpportunityProperties
 
 from overfly.aio.bridge import awaited
-from overfly.api.access import holder_of
+from overfly.api.guards.access import holder_of
 from overfly.api.stapi.geometry import GeometryWorker
 from overfly.api.stapi.requests import (
     Failure,
@@ -31,7 +31,7 @@ from overfly.api.stapi.requests import (
     timed,
 )
 from overfly.ground.service.jobs import DATED_WALL_S, JobService
-from overfly.model.job import Answer, Quote
+from overfly.model.jobs.job import Answer, Quote
 
 MAX_PER_PAGE = 10
 _TRIES_PER_PAGE = 2 * MAX_PER_PAGE

@@ -18,7 +18,9 @@ from stapi_pydantic import Link, Order, OrderPayload, OrderStatus
 from stapi_pydantic import OrderStatusCode as Code
 
 from overfly.aio.bridge import awaited
-from overfly.api.access import holder_of
+from overfly.api.guards.access import holder_of
+from overfly.api.guards.tries import try_of
+from overfly.api.guards.waiting import waiting_for
 from overfly.api.replies import as_http_errors, key_in, segment_of
 from overfly.api.stapi.filters import filter_of
 from overfly.api.stapi.geometry import GeometryWorker
@@ -34,14 +36,12 @@ from overfly.api.stapi.requests import (
     starts_s,
     timed,
 )
-from overfly.api.tries import try_of
-from overfly.api.waiting import waiting_for
 from overfly.ground.service.jobs import DATED_WALL_S, JobService
-from overfly.model.history import JobHistory, PlacedStep
-from overfly.model.job import CAPTURE, UNDER_WAY, Answer, Job, Quote
-from overfly.model.job_format import GEOJSON, fingerprint, planned_type
-from overfly.model.listing import PLACE_PATTERN, Query, place_of
-from overfly.model.principal import Principal
+from overfly.model.calls.listing import PLACE_PATTERN, Query, place_of
+from overfly.model.calls.principal import Principal
+from overfly.model.jobs.history import JobHistory, PlacedStep
+from overfly.model.jobs.job import CAPTURE, UNDER_WAY, Answer, Job, Quote
+from overfly.model.jobs.job_format import GEOJSON, fingerprint, planned_type
 from overfly.model.timeouts import HUNG_WALL_S, POLL_WALL_S
 from overfly.orders.areas import Tile
 from overfly.orders.recipes import recipe_of

@@ -10,16 +10,16 @@ from msgspec.structs import replace
 from pydantic import Field
 from stapi_pydantic import OpportunityPayload, OrderParameters, OrderPayload
 
-from overfly.api.access import holder_of
+from overfly.api.guards.access import holder_of
+from overfly.api.guards.tries import LEFT
 from overfly.api.replies import as_http_errors, retry_header
 from overfly.api.stapi.filters import limits_in
 from overfly.api.stapi.geometry import GeometryWorker
-from overfly.api.tries import LEFT
 from overfly.ground.service.jobs import JobService
-from overfly.model.fleet import Fleet
-from overfly.model.job import CAPTURE, Answer, IfCloudy, Job
-from overfly.model.job_format import MAX_DEADLINE_S, MAX_NOT_BEFORE_S, job_to_json
-from overfly.model.refusals import holds_for_every_job
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job import CAPTURE, Answer, IfCloudy, Job
+from overfly.model.jobs.job_format import MAX_DEADLINE_S, MAX_NOT_BEFORE_S, job_to_json
+from overfly.model.jobs.refusals import holds_for_every_job
 from overfly.orbits.light import allowed_spans
 from overfly.orders.recipes import Terms, at_resolution, job_over
 from overfly.orders.resolution import resolutions_m

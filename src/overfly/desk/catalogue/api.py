@@ -24,10 +24,10 @@ from starlette.exceptions import HTTPException
 from starlette.responses import RedirectResponse
 from starlette.types import ASGIApp, Receive, Scope, Send
 
-from overfly.api.access import holder_of
 from overfly.api.app import faults_in
 from overfly.api.description import offline_app, with_token
 from overfly.api.desk import CATALOGUE, CATALOGUE_DOCS
+from overfly.api.guards.access import holder_of
 from overfly.api.replies import as_http_errors, as_json, key_in, refuse_other_parameters, segment_of
 from overfly.desk.catalogue.index import COMPARISONS, QUERYABLE, Item, Search, place_of
 from overfly.desk.catalogue.keeper import OTHER, CatalogueKeeper

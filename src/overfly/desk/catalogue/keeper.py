@@ -22,8 +22,8 @@ from overfly.desk.desk import Desk
 from overfly.desk.failures import OnBug, contained
 from overfly.imaging.footprints import footprint
 from overfly.model.errors import Unavailable
-from overfly.model.history import JobHistory
-from overfly.model.job import CAPTURE, JobRecord
+from overfly.model.jobs.history import JobHistory
+from overfly.model.jobs.job import CAPTURE, JobRecord
 from overfly.model.timeouts import CALL_WALL_S, HUNG_WALL_S, SILENT_WALL_S, STUCK_WALL_S
 from overfly.orders.geojson import bbox_of
 

@@ -10,15 +10,15 @@ from fastapi import APIRouter, Path, Request, Response
 from fastapi.responses import StreamingResponse
 from starlette.exceptions import HTTPException
 
-from overfly.api.access import holder_of
 from overfly.api.description import Call
+from overfly.api.guards.access import holder_of
 from overfly.desk import series
 from overfly.desk.desk import Desk
 from overfly.desk.routes import requests
 from overfly.imaging.new_change import NewChange
 from overfly.model.errors import NotFound, Refused, Unavailable
-from overfly.model.job import CAPTURE
-from overfly.model.job_format import GEOTIFF
+from overfly.model.jobs.job import CAPTURE
+from overfly.model.jobs.job_format import GEOTIFF
 from overfly.orders.order import Order, Part
 
 MAX_PRODUCT_BYTES = 256_000_000

@@ -6,8 +6,8 @@ import msgspec
 from fastapi import APIRouter, Request, Response
 from msgspec.structs import replace
 
-from overfly.api.access import holder_of
 from overfly.api.description import Call
+from overfly.api.guards.access import holder_of
 from overfly.api.replies import as_json, refuse_other_parameters
 from overfly.desk import progress, series
 from overfly.desk.books import area_key
@@ -15,8 +15,8 @@ from overfly.desk.desk import Desk
 from overfly.desk.periods import due_period, open_periods
 from overfly.desk.routes import requests
 from overfly.model import codec
+from overfly.model.calls.principal import Principal
 from overfly.model.errors import InputError, Refused, Unavailable
-from overfly.model.principal import Principal
 from overfly.orders.order import Order, Period, StandingOrder, StandingRequest
 from overfly.orders.parts import Cut
 from overfly.orders.zones import UTC_OFFSET, is_offset, offset_of

@@ -9,18 +9,18 @@ from fastapi import APIRouter, Query, Request, Response
 from msgspec.structs import replace
 
 from overfly.aio.bridge import awaited
-from overfly.api.access import OPERATORS_ONLY, holder_of
 from overfly.api.description import Call
-from overfly.api.preconditions import precondition_of, with_version
+from overfly.api.guards.access import OPERATORS_ONLY, holder_of
+from overfly.api.guards.preconditions import precondition_of, with_version
 from overfly.api.replies import as_json, refuse_other_parameters
 from overfly.desk.books import cursor_key, news_prefix
 from overfly.desk.courier import is_allowed, origin_of
 from overfly.desk.desk import Desk
 from overfly.desk.routes import requests
 from overfly.model import codec
+from overfly.model.calls.audit_log import AnyEntry
+from overfly.model.calls.preconditions import require
 from overfly.model.errors import InputError, NotFound, Refused
-from overfly.model.preconditions import require
-from overfly.model.trail import AnyEntry
 from overfly.orders.webhook import Destinations, Webhook, WebhookRequest
 
 MAX_WEBHOOKS = 10

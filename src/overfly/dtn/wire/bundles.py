@@ -27,10 +27,17 @@ from overfly.dtn.wire.blocks import ESSENTIAL, PAYLOAD, Block, Endpoint, Primary
 from overfly.dtn.wire.errors import Unroutable
 from overfly.dtn.wire.errors import WireError as WireError
 from overfly.dtn.wire.reassembly import Reassembly
-from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle, Piece, SourceRoute
 from overfly.model.codec import Extensible
-from overfly.model.fleet import ENVELOPE_BLOCK, LABEL_BLOCK, Fleet
-from overfly.model.vetting import (
+from overfly.model.fleets.fleet import ENVELOPE_BLOCK, LABEL_BLOCK, Fleet
+from overfly.model.messaging.bundles import (
+    Bundle,
+    ControlBundle,
+    CustodySignal,
+    DataBundle,
+    Piece,
+    SourceRoute,
+)
+from overfly.model.messaging.vetting import (
     STOP_BYTES,
     Implausible,
     UnknownName,

@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from overfly.dtn.wire.blocks import Endpoint, Unsigned, read, write
 from overfly.dtn.wire.errors import WireError
-from overfly.model.bundles import CustodySignal
+from overfly.model.messaging.bundles import CustodySignal
 
 SEQUENCE_ID: Final = 1
 """The only sequence id in use, because a node numbers all its data bundles in a single sequence."""

@@ -14,7 +14,7 @@ from overfly.ground.estimation.timetable import (
     Timetable,
     Unconfirmed,
 )
-from overfly.model.plan import Output, Task, Transfer
+from overfly.model.jobs.plan import Output, Task, Transfer
 
 
 def blamed_for(timetable: Timetable, telemetry: JobTelemetry) -> set[str]:

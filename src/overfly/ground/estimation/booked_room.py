@@ -1,7 +1,7 @@
 """How much room one plan has booked on each satellite. This reads the plan alone, and needs no ledger."""
 
-from overfly.model.fleet import Fleet
-from overfly.model.plan import Plan
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.plan import Plan
 from overfly.resources.ledger import reserved_mb
 
 

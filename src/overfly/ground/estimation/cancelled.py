@@ -3,9 +3,9 @@
 from collections.abc import Iterable
 
 from overfly.ground.estimation.denials import DeniedPasses
-from overfly.model.contact import BrokenContact, StandingLink
-from overfly.model.messages import MissedContact
-from overfly.model.plan import Plan
+from overfly.model.fleets.contact import BrokenContact, StandingLink
+from overfly.model.jobs.plan import Plan
+from overfly.model.messaging.messages import MissedContact
 
 REPORTED_S = 120
 """A satellite reports a missed contact at most this long after its end."""
@@ -16,7 +16,8 @@ _REMEMBERED_S = 3600
 class CancelledLinks:
     """The contacts that will not take place, or lately have not.
 
-    `sequencer/savings.py` adds crosslinks to save energy, and `sequencer/herald.py` those of which word came too late.
+    `sequencer/telemetry/link_canceller.py` adds crosslinks to save energy, and
+    `sequencer/fleet_versions/version_sender.py` those of which word came too late.
     """
 
     def __init__(self, denied: DeniedPasses) -> None:

@@ -4,9 +4,9 @@ from collections.abc import Iterable, Sequence
 
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.estimation.orbit_losses import Loss, OrbitLosses
-from overfly.model.contact import BrokenContact
-from overfly.model.denial import Denial
-from overfly.model.plan import Hop, Plan, Route, hops_of
+from overfly.model.fleets.contact import BrokenContact
+from overfly.model.jobs.plan import Hop, Plan, Route, hops_of
+from overfly.model.operations.denial import Denial
 
 
 class DeniedPasses:

@@ -24,8 +24,8 @@ from typing import NamedTuple
 
 from overfly.ground.network.messages import Miss
 from overfly.model import codec
-from overfly.model.contact import BrokenContact
-from overfly.model.messages import MissedContact
+from overfly.model.fleets.contact import BrokenContact
+from overfly.model.messaging.messages import MissedContact
 from overfly.model.policy import DetectionPolicy
 
 _OUTAGES_KEPT = 8

@@ -22,10 +22,10 @@ from overfly.ground.estimation.failure_detector import FailureDetector
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.clocks import TOLERATED_S
 from overfly.ground.network.messages import StationReport
-from overfly.model.fleet import GROUND
-from overfly.model.job import Delivery
-from overfly.model.messages import Holding, Telemetry
-from overfly.model.plan import Output, Task, Transfer
+from overfly.model.fleets.fleet import GROUND
+from overfly.model.jobs.job import Delivery
+from overfly.model.jobs.plan import Output, Task, Transfer
+from overfly.model.messaging.messages import Holding, Telemetry
 
 _REPEATS_MISSED = 2.5
 """A station's report expires once it should have been repeated this many times."""

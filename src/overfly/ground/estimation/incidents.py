@@ -16,8 +16,8 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from overfly.ground.estimation.fleet_state import FleetState
-from overfly.model.incident import Failure, Incident, Incidents, State
-from overfly.model.messages import MissedContact
+from overfly.model.messaging.messages import MissedContact
+from overfly.model.operations.incident import Failure, Incident, Incidents, State
 from overfly.model.ports import Host
 
 KEPT = 1000

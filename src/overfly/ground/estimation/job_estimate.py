@@ -11,8 +11,8 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.holders import Since
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.estimation.timetable import MissedSlot, NeverCame, Outlook, Timetable
-from overfly.model.fleet import GROUND
-from overfly.model.plan import Copy, Output, Plan, Progress, Task, Transfer
+from overfly.model.fleets.fleet import GROUND
+from overfly.model.jobs.plan import Copy, Output, Plan, Progress, Task, Transfer
 
 _DETECTION_S = 300
 """A node that is only suspected may have been down for this long."""

@@ -11,8 +11,8 @@ from operator import lt
 from typing import NamedTuple
 
 from overfly.contacts.plan import ContactPlan
-from overfly.model.fleet import Fleet
-from overfly.model.plan import Hop, Plan, Route, Task, Transfer, hops_of
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.plan import Hop, Plan, Route, Task, Transfer, hops_of
 from overfly.orbits.sky import Sky
 
 _REMEMBERED = 100_000

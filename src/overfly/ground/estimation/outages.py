@@ -16,9 +16,9 @@ from typing import NamedTuple
 
 from overfly.ground.records.schema import read_all
 from overfly.model import codec
-from overfly.model.fleet import Fleet
-from overfly.model.outage import PlannedOutage
-from overfly.model.plan import CommandRoute, Plan, Route
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.plan import CommandRoute, Plan, Route
+from overfly.model.operations.outage import PlannedOutage
 from overfly.model.ports import Records
 
 OUTAGE = "outage/"

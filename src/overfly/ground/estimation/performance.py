@@ -8,8 +8,14 @@ import math
 from collections.abc import Iterable
 
 from overfly.model.codec import Extensible
-from overfly.model.fleet import Fleet
-from overfly.model.performance import Factor, LinkKind, LinkMeasurement, Performance, StepMeasurement
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.operations.performance import (
+    Factor,
+    LinkKind,
+    LinkMeasurement,
+    Performance,
+    StepMeasurement,
+)
 
 _OWN_SAMPLES = 8
 """An op or a kind of link is judged by its own measurements once it has this many."""

@@ -11,8 +11,8 @@ distribution, and needs no setting for a fleet or a rate of faults.
 import math
 
 from overfly.model.codec import Extensible
-from overfly.model.history import Revision
-from overfly.model.job import JobRecord
+from overfly.model.jobs.history import Revision
+from overfly.model.jobs.job import JobRecord
 
 MET_SHARE = 0.9
 _KEPT = 800

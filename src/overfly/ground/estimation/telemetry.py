@@ -13,10 +13,10 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from overfly.ground.estimation.holders import Holders
-from overfly.model.incident import Failure
-from overfly.model.messages import Detour, DetourKey, Holding, Report, Run, StepError, Telemetry
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.messages import Detour, DetourKey, Holding, Report, Run, StepError, Telemetry
+from overfly.model.operations.incident import Failure
 from overfly.model.overruns import LAG_LASTS_S
-from overfly.model.plan import Output
 
 NO_ATTEMPT = 0
 """The attempt number of a step that has yet to be planned. Real attempts count from 1."""

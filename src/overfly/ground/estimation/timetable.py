@@ -20,9 +20,9 @@ from typing import NamedTuple
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry, SatelliteReport
-from overfly.model.fleet import GROUND
-from overfly.model.messages import ON_TIME_S, REPORT_PIECES_S, Detour
-from overfly.model.plan import Output, Plan, Task, Transfer, hops_of
+from overfly.model.fleets.fleet import GROUND
+from overfly.model.jobs.plan import Output, Plan, Task, Transfer, hops_of
+from overfly.model.messaging.messages import ON_TIME_S, REPORT_PIECES_S, Detour
 from overfly.model.timeouts import SILENT_WALL_S
 
 

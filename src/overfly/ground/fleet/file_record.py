@@ -22,9 +22,9 @@ from overfly.ground.fleet.version_records import (
 )
 from overfly.ground.records.schema import LAST_FILE
 from overfly.model import codec
-from overfly.model.file_description import BY_FILE, FileDescription, difference
-from overfly.model.fleet import Fleet
-from overfly.model.trail import AnyEntry
+from overfly.model.calls.audit_log import AnyEntry
+from overfly.model.fleets.file_description import BY_FILE, FileDescription, difference
+from overfly.model.fleets.fleet import Fleet
 
 _MOST_KEYS_IN_TRAIL = 50
 

@@ -15,11 +15,11 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from overfly.model.almanac import PUBLISHED_S, Almanac, FleetVersion, Manoeuvre, digest_of_orbit
-from overfly.model.file_description import BY_FILE
-from overfly.model.fleet import Fleet
-from overfly.model.roster import change_to_first
-from overfly.model.timeline import Segment, Timeline, pack, since, spliced, tidied
+from overfly.model.fleets.almanac import PUBLISHED_S, Almanac, FleetVersion, Manoeuvre, digest_of_orbit
+from overfly.model.fleets.file_description import BY_FILE
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.roster import change_to_first
+from overfly.model.fleets.timeline import Segment, Timeline, pack, since, spliced, tidied
 from overfly.orbits.ephemeris import part_by
 
 _HOUR_S, _DAY_S = 3600, 86_400
@@ -47,7 +47,7 @@ class Update(NamedTuple):
     """Whether the operator has fixed its start."""
 
 
-class Outlook(NamedTuple):
+class FleetUpdates(NamedTuple):
     """All that operators have said: the versions, and the updates that wait for the next."""
 
     fleet: Fleet
@@ -80,7 +80,7 @@ class Outlook(NamedTuple):
         full_s = self._full_at_s()[-1] + _FULL_DUE_S if is_behind else math.inf
         return min(full_s, self.waiting.at_s if self.waiting else math.inf)
 
-    def updated(self, update: Update, now_s: float, soonest_s: float) -> tuple["Outlook", FleetVersion]:
+    def updated(self, update: Update, now_s: float, soonest_s: float) -> tuple["FleetUpdates", FleetVersion]:
         """Return the outlook with an update, and what is new in that. No version can begin before `soonest_s`.
 
         Raise `InputError` for an update that the fleet cannot follow.
@@ -91,7 +91,7 @@ class Outlook(NamedTuple):
         news = update if update.draft.number else update._replace(draft=self._without_repeats(update))
         return self._replace(filed=filed)._updated(news, now_s, soonest_s)
 
-    def _updated(self, update: Update, now_s: float, soonest_s: float) -> tuple["Outlook", FleetVersion]:
+    def _updated(self, update: Update, now_s: float, soonest_s: float) -> tuple["FleetUpdates", FleetVersion]:
         draft, notice_s = update.draft, max(soonest_s - now_s, 0)
         soonest_s = min(soonest_s, draft.from_s)
         said = self._revised(update, min(update.asked_s, soonest_s))
@@ -112,7 +112,7 @@ class Outlook(NamedTuple):
             after = self
         return after, self._pending.next_version(self.fleet, _draft(said, soonest_s, draft.by), now_s)
 
-    def published(self, now_s: float, soonest_s: float) -> "Outlook":
+    def published(self, now_s: float, soonest_s: float) -> "FleetUpdates":
         """Return the outlook with one more version, which has all that waits."""
         waiting, versions, full_at_s = self.waiting, self.almanac.versions, self._full_at_s()
         draft = _draft(
@@ -133,7 +133,7 @@ class Outlook(NamedTuple):
 
     def on_file(
         self, retired: Iterable[str], now_s: float, soonest_s: float, *, is_change: bool
-    ) -> "Outlook":
+    ) -> "FleetUpdates":
         """Return the outlook with the orbits kept from an earlier file, and then any `roster.change_to_first`."""
         if self.waiting and self.waiting.is_carried_over:
             return self.published(now_s, soonest_s).on_file(retired, now_s, soonest_s, is_change=is_change)
@@ -148,13 +148,13 @@ class Outlook(NamedTuple):
             replace(FleetVersion.of(number, now_s, soonest_s, (), BY_FILE, nodes), given_up=gone)
         )
 
-    def preceded_by(self, version: FleetVersion) -> "Outlook":
+    def preceded_by(self, version: FleetVersion) -> "FleetUpdates":
         """Return the outlook with a version of ground control's own, which goes ahead of the updates that wait."""
         return self._with(version)._replace(
             waiting=self.waiting and replace(self.waiting, number=version.number + 1)
         )
 
-    def _with(self, version: FleetVersion) -> "Outlook":
+    def _with(self, version: FleetVersion) -> "FleetUpdates":
         return self._replace(almanac=Almanac((*self.almanac.versions, version)), waiting=None)
 
     @property
@@ -216,7 +216,9 @@ class Outlook(NamedTuple):
     ) -> bool:
         return any(part_by(self.fleet, old[name], own, until_s, km) for name, own in new.items())
 
-    def _awaiting(self, wanted: Mapping[str, Timeline], soonest_s: float, due_s: float, by: str) -> "Outlook":
+    def _awaiting(
+        self, wanted: Mapping[str, Timeline], soonest_s: float, due_s: float, by: str
+    ) -> "FleetUpdates":
         rest = self.almanac.next_version(self.fleet, _draft(wanted, soonest_s, by), due_s)
         return self._replace(waiting=rest if rest.satellites else None)
 

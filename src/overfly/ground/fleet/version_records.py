@@ -7,21 +7,21 @@ that of the recorded file have *ended*, and the leader deletes them.
 import re
 from collections.abc import Mapping
 
-from overfly.ground.fleet.updates import Outlook
+from overfly.ground.fleet.updates import FleetUpdates
 from overfly.ground.records.schema import LAST_FILE, VERSION, read_all
 from overfly.model import codec
-from overfly.model.almanac import Almanac, FleetVersion, basis_of
-from overfly.model.fleet import Fleet
-from overfly.model.kept_orbits import kept_orbits, orbit_digests
+from overfly.model.calls.audit_log import AnyEntry
+from overfly.model.fleets.almanac import Almanac, FleetVersion, basis_of
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.kept_orbits import kept_orbits, orbit_digests
+from overfly.model.fleets.roster import RosterChange
 from overfly.model.ports import Records
-from overfly.model.roster import RosterChange
-from overfly.model.trail import AnyEntry
 
 _VERSIONS_PER_READ = 10
 _KEY = re.compile(rf"({VERSION}[0-9a-f]+)(/\d{{8}}|\.planned|\.first|\.filed)")
 
 
-async def read_outlook(records: Records, fleet: Fleet) -> Outlook:
+async def read_outlook(records: Records, fleet: Fleet) -> FleetUpdates:
     entries = [one async for one in read_all(records, prefix_of(fleet), _VERSIONS_PER_READ)]
     entries += filter(None, [await records.get(_key_of(fleet, "planned"))])
     return outlook_in({one.key: one.value for one in entries}, fleet)
@@ -33,10 +33,12 @@ async def read_fleet_records(records: Records) -> dict[str, bytes]:
     return {one.key: one.value for one in entries if one.key == LAST_FILE or _KEY.fullmatch(one.key)}
 
 
-def outlook_in(records: Mapping[str, bytes], fleet: Fleet) -> Outlook:
+def outlook_in(records: Mapping[str, bytes], fleet: Fleet) -> FleetUpdates:
     stem = stem_of(fleet)
     waiting, filed = _waiting_under(records, stem), _digests_in(records.get(f"{stem}.filed"))
-    return Outlook(fleet, Almanac(_committed_under(records, stem)), waiting[0] if waiting else None, filed)
+    return FleetUpdates(
+        fleet, Almanac(_committed_under(records, stem)), waiting[0] if waiting else None, filed
+    )
 
 
 def ended_keys(records: Mapping[str, bytes], fleet: Fleet) -> dict[str, bytes]:
@@ -85,7 +87,7 @@ def _digests_in(record: bytes | None) -> dict[str, int]:
     return codec.decode(record, dict[str, int]) if record else {}
 
 
-def writes_for(before: Outlook, after: Outlook) -> tuple[dict[str, bytes], tuple[str, ...]]:
+def writes_for(before: FleetUpdates, after: FleetUpdates) -> tuple[dict[str, bytes], tuple[str, ...]]:
     """Return what to put into the records and what to delete, to get from one outlook to the next."""
     fleet, old = after.fleet, {version.number: version for version in before.almanac.versions}
     put = {
@@ -104,7 +106,7 @@ def waiting_entry(fleet: Fleet, waiting: FleetVersion | None) -> dict[str, bytes
     return {_key_of(fleet, "planned"): codec.encode([waiting] if waiting else [])}
 
 
-def first_orbits_entry(outlook: Outlook) -> dict[str, bytes]:
+def first_orbits_entry(outlook: FleetUpdates) -> dict[str, bytes]:
     """Return the record by which a later fleet file is seen to have left a satellite's elements as they were."""
     digests = orbit_digests(outlook.almanac.roster(outlook.fleet))
     return {_key_of(outlook.fleet, "first"): codec.encode(digests)}

@@ -7,10 +7,10 @@ from msgspec import Struct
 
 from overfly.ground.network.messages import Message
 from overfly.ground.records.schema import LiveJob
-from overfly.model.history import Cause, JobHistory, Repair
-from overfly.model.job import JobRecord
-from overfly.model.messages import Telecommand
-from overfly.model.plan import CommandRoute, Plan, Progress
+from overfly.model.jobs.history import Cause, JobHistory, Repair
+from overfly.model.jobs.job import JobRecord
+from overfly.model.jobs.plan import CommandRoute, Plan, Progress
+from overfly.model.messaging.messages import Telecommand
 
 
 class Log(Struct):

@@ -13,12 +13,12 @@ from overfly.ground.jobs.commands import Commands
 from overfly.ground.network.messages import Ended
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.repeats import end_fields
-from overfly.model.job import JobRecord
-from overfly.model.messages import (
+from overfly.model.jobs.job import JobRecord
+from overfly.model.jobs.plan import Plan
+from overfly.model.messaging.messages import (
     EXPIRY_S,
     EndJobs,
 )
-from overfly.model.plan import Plan
 
 
 class Announcements:

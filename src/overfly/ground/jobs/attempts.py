@@ -6,8 +6,8 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.actions import Log
 from overfly.ground.jobs.revival import Revival
-from overfly.model.messages import Report
-from overfly.model.plan import Output, Plan, Task
+from overfly.model.jobs.plan import Output, Plan, Task
+from overfly.model.messaging.messages import Report
 
 
 class Attempts:

@@ -13,9 +13,9 @@ from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.actions import Action, SendToStation
 from overfly.ground.network.messages import Resend, StationReport
 from overfly.ground.network.stations import sites_for_pieces
-from overfly.model.job import Delivery, Job
-from overfly.model.messages import ON_TIME_S
-from overfly.model.plan import Plan
+from overfly.model.jobs.job import Delivery, Job
+from overfly.model.jobs.plan import Plan
+from overfly.model.messaging.messages import ON_TIME_S
 from overfly.model.timeouts import PATIENCE_WALL_S, ROUND_WALL_S, STUCK_WALL_S
 
 SLOT_WAIT_S = 600

@@ -18,12 +18,12 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.jobs.actions import Action, SendToSatellite
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.uplink import Awaited, CommandRouter
-from overfly.model.messages import (
+from overfly.model.jobs.plan import CommandRoute, Plan
+from overfly.model.messaging.messages import (
     Command,
     Execute,
     Telecommand,
 )
-from overfly.model.plan import CommandRoute, Plan
 
 _LOST = Awaited(-math.inf)
 """Stands for a command that is to be sent again at once."""

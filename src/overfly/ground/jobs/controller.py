@@ -43,9 +43,9 @@ from overfly.ground.jobs.strays import StrayFragments
 from overfly.ground.network.messages import StationReport
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.uplink import CommandRouter
-from overfly.model.history import Cause
-from overfly.model.job import JobRecord
-from overfly.model.plan import Plan, PlanRequest
+from overfly.model.jobs.history import Cause
+from overfly.model.jobs.job import JobRecord
+from overfly.model.jobs.plan import Plan, PlanRequest
 
 
 class State(Enum):

@@ -30,9 +30,10 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.job_estimate import JobEstimate
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.attempts import Attempts
-from overfly.model.fleet import GROUND
-from overfly.model.job import Job, unneeded_steps
-from overfly.model.messages import (
+from overfly.model.fleets.fleet import GROUND
+from overfly.model.jobs.job import Job, unneeded_steps
+from overfly.model.jobs.plan import Output, Plan
+from overfly.model.messaging.messages import (
     BELIEVE_S,
     Holding,
     NoteSightings,
@@ -41,7 +42,6 @@ from overfly.model.messages import (
     Sighting,
     Telecommand,
 )
-from overfly.model.plan import Output, Plan
 
 
 class Copies:

@@ -10,9 +10,9 @@ from msgspec.structs import replace
 
 from overfly.ground.network.messages import StationReport
 from overfly.ground.records.schema import LiveJob
-from overfly.model.fleet import Fleet
-from overfly.model.messages import Holding, Report
-from overfly.model.plan import Output
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.messages import Holding, Report
 
 
 class Credence:

@@ -14,10 +14,10 @@ from overfly.ground.jobs.attempts import Attempts
 from overfly.ground.jobs.retakes import Retakes
 from overfly.ground.jobs.setbacks import Setbacks
 from overfly.ground.records.schema import LiveJob
-from overfly.model.history import Cause, JobHistory, PlacedStep, Revision
-from overfly.model.job import CAPTURE, UNDER_WAY, JobRecord, Status
-from overfly.model.plan import Plan
-from overfly.model.time_spent import time_spent_s
+from overfly.model.jobs.history import Cause, JobHistory, PlacedStep, Revision
+from overfly.model.jobs.job import CAPTURE, UNDER_WAY, JobRecord, Status
+from overfly.model.jobs.plan import Plan
+from overfly.model.jobs.time_spent import time_spent_s
 
 
 class Entries:

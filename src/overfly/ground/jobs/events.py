@@ -5,10 +5,10 @@ from msgspec import Struct
 from overfly.ground.estimation.stores import RoomTaken
 from overfly.ground.network.messages import StationReport
 from overfly.ground.records.schema import LiveJob
-from overfly.model.job import JobRecord
-from overfly.model.messages import Report, Telemetry
-from overfly.model.plan import Plan
-from overfly.model.refusals import Refusal
+from overfly.model.jobs.job import JobRecord
+from overfly.model.jobs.plan import Plan
+from overfly.model.jobs.refusals import Refusal
+from overfly.model.messaging.messages import Report, Telemetry
 
 
 class Started(Struct, frozen=True):

@@ -4,8 +4,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import assert_never
 
-from overfly.model.messages import StepError
-from overfly.model.refusals import Refusal
+from overfly.model.jobs.refusals import Refusal
+from overfly.model.messaging.messages import StepError
 
 
 @dataclass(frozen=True)

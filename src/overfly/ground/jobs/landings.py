@@ -22,7 +22,7 @@ import math
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.records.schema import LiveJob
-from overfly.model.job import JobRecord
+from overfly.model.jobs.job import JobRecord
 
 
 class Landings:

@@ -11,14 +11,14 @@ from itertools import product
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry
-from overfly.model.fleet import GROUND
-from overfly.model.messages import (
+from overfly.model.fleets.fleet import GROUND
+from overfly.model.jobs.plan import Output, Plan, Transfer
+from overfly.model.messaging.messages import (
     BELIEVE_S,
     ON_TIME_S,
     SuspectCopies,
     Telecommand,
 )
-from overfly.model.plan import Output, Plan, Transfer
 
 
 class Losses:

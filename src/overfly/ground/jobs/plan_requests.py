@@ -16,9 +16,9 @@ from overfly.ground.jobs.precautions import Precautions
 from overfly.ground.jobs.retakes import Retakes
 from overfly.ground.jobs.setbacks import Setbacks
 from overfly.ground.records.schema import LiveJob
-from overfly.model.history import REPAIRS
-from overfly.model.job import JobRecord
-from overfly.model.plan import Plan, PlanRequest, Progress
+from overfly.model.jobs.history import REPAIRS
+from overfly.model.jobs.job import JobRecord
+from overfly.model.jobs.plan import Plan, PlanRequest, Progress
 from overfly.planning.standings import Standing
 from overfly.planning.waiting import is_waiting
 

@@ -7,7 +7,7 @@ ledger shows, and that relays still have their trails. A guess that has proved w
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import TRIES, JobTelemetry
 from overfly.ground.records.schema import LiveJob
-from overfly.model.plan import Copy, Output, Progress
+from overfly.model.jobs.plan import Copy, Output, Progress
 
 
 class Precautions:

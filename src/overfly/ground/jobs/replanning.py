@@ -39,11 +39,11 @@ from overfly.ground.jobs.setbacks import Setbacks
 from overfly.ground.jobs.settling import Settling
 from overfly.ground.jobs.suspects import SAFE_MARGIN_S
 from overfly.ground.records.schema import LiveJob
-from overfly.model.history import Repair
-from overfly.model.job import JobRecord
-from overfly.model.messages import EXPIRY_S, SKEW_S
-from overfly.model.plan import Output
-from overfly.model.refusals import Refusal
+from overfly.model.jobs.history import Repair
+from overfly.model.jobs.job import JobRecord
+from overfly.model.jobs.plan import Output
+from overfly.model.jobs.refusals import Refusal
+from overfly.model.messaging.messages import EXPIRY_S, SKEW_S
 from overfly.planning.problem.horizon import HORIZON_S
 from overfly.planning.slow_steps import needs_longer_slots, taken_s
 

@@ -22,8 +22,8 @@ from overfly.ground.jobs.attempts import Attempts
 from overfly.ground.jobs.failures import TooCloudy
 from overfly.ground.jobs.revival import without_outline
 from overfly.ground.records.schema import LiveJob, Look
-from overfly.model.job import JobRecord
-from overfly.model.plan import Output, Plan, Task
+from overfly.model.jobs.job import JobRecord
+from overfly.model.jobs.plan import Output, Plan, Task
 
 _KEPT = 2
 """How many looks of a tile are kept in orbit."""

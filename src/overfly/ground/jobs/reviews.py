@@ -20,8 +20,8 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.stores import RoomTaken
 from overfly.ground.jobs.events import Reported
 from overfly.ground.records.schema import LiveJob
-from overfly.model.history import REPAIRS, Cause
-from overfly.model.plan import Plan
+from overfly.model.jobs.history import REPAIRS, Cause
+from overfly.model.jobs.plan import Plan
 from overfly.model.timeouts import BEAT_WALL_S
 
 _MAX_DOUBLINGS = 30

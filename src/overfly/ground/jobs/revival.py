@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import NO_ATTEMPT, JobTelemetry
 from overfly.ground.records.schema import MAX_REVIVABLE_BYTES, encode
-from overfly.model.plan import Output, Plan, Task
+from overfly.model.jobs.plan import Output, Plan, Task
 
 
 class Revival:

@@ -20,9 +20,9 @@ from overfly.ground.jobs.suspects import SAFE_MARGIN_S, Suspects
 from overfly.ground.network.stations import sites_for_pieces
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.workers import shards_wanted
-from overfly.model.job import JobRecord
-from overfly.model.messages import SKEW_S
-from overfly.model.plan import Output
+from overfly.model.jobs.job import JobRecord
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.messages import SKEW_S
 from overfly.model.timeouts import SILENT_WALL_S
 
 SLIP_S = 40

@@ -20,9 +20,9 @@ from collections.abc import Callable, Iterator
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry
-from overfly.model.fleet import GROUND
-from overfly.model.messages import GatherStrays, Holding, Release, Telecommand
-from overfly.model.plan import Output, Plan
+from overfly.model.fleets.fleet import GROUND
+from overfly.model.jobs.plan import Output, Plan
+from overfly.model.messaging.messages import GatherStrays, Holding, Release, Telecommand
 
 
 class StrayFragments:

@@ -15,8 +15,8 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.job_estimate import JobEstimate
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.records.schema import LiveJob
-from overfly.model.history import REPAIRS
-from overfly.model.job import JobRecord
+from overfly.model.jobs.history import REPAIRS
+from overfly.model.jobs.job import JobRecord
 
 SAFE_MARGIN_S = 300
 """A plan that delivers this long before the deadline meets it, unless something else goes wrong."""

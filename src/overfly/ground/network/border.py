@@ -9,13 +9,13 @@ The sender is whom its certificate names, and what it may send follows from its 
 """
 
 from overfly.ground.network import messages as msg
-from overfly.model import vetting
 from overfly.model.codec import UnknownKind
-from overfly.model.decoding import UNDECODABLE
-from overfly.model.fields import is_name
-from overfly.model.fleet import Fleet
-from overfly.model.messages import Holding
-from overfly.model.vetting import Implausible, require
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.inputs.decoding import UNDECODABLE
+from overfly.model.inputs.fields import is_name
+from overfly.model.messaging import vetting
+from overfly.model.messaging.messages import Holding
+from overfly.model.messaging.vetting import Implausible, require
 
 _FROM_ANY_STATION = (
     msg.Heartbeat,

@@ -11,7 +11,7 @@ from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Admit, HungUp, Message, Reply, Request
 from overfly.ground.network.tickets import OVERTAKEN, IsWaiting, Ticket, ticket_in
 from overfly.model.future import Future
-from overfly.model.job import Answer
+from overfly.model.jobs.job import Answer
 from overfly.model.ports import StationHost
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, FROZEN_WALL_S, PATIENCE_WALL_S, ROUND_WALL_S
 

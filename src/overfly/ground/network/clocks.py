@@ -11,7 +11,7 @@ it bears, less the time of its arrival. No delay can make that too much, and equ
 from msgspec.structs import replace
 
 from overfly.ground.network.messages import Admit, Cancel, DryRun
-from overfly.model.messages import SKEW_S
+from overfly.model.messaging.messages import SKEW_S
 from overfly.model.ports import Clock
 from overfly.model.timeouts import PATIENCE_WALL_S, SILENT_WALL_S
 

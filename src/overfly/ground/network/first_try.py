@@ -24,7 +24,7 @@ import math
 from collections.abc import Callable, Collection
 from typing import NamedTuple
 
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.ports import NamedClock
 from overfly.model.timeouts import LEADER_WALL_S, PATIENCE_WALL_S, SILENT_WALL_S, STUCK_WALL_S

@@ -20,7 +20,7 @@ from typing import NamedTuple
 
 from overfly.ground.network import messages as msg
 from overfly.ground.network.stations import Unread
-from overfly.model.real_sizes import WAITING_BYTES
+from overfly.model.messaging.real_sizes import WAITING_BYTES
 from overfly.model.timeouts import CALL_WALL_S
 
 Report = msg.StationReport | msg.Downlinked | msg.StationTelemetry

@@ -8,7 +8,7 @@ import math
 from collections.abc import Callable
 from functools import partial
 
-from overfly.model.messages import ON_TIME_S
+from overfly.model.messaging.messages import ON_TIME_S
 from overfly.model.ports import Host
 from overfly.model.timeouts import BEAT_WALL_S
 

@@ -29,13 +29,13 @@ from overfly.dtn.hold_ups import log_hold_up
 from overfly.ground.network import messages as msg
 from overfly.ground.network.line_queue import Crossing, LineQueue, Queued
 from overfly.ground.network.messages import TURN_S, Slot
-from overfly.model.bundles import DataBundle
-from overfly.model.fleet import Fleet
-from overfly.model.messages import ON_TIME_S
-from overfly.model.plan import Output
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.bundles import DataBundle
+from overfly.model.messaging.messages import ON_TIME_S
+from overfly.model.messaging.vetting import AHEAD_S
 from overfly.model.ports import Host
 from overfly.model.timeouts import BEAT_WALL_S, POLL_WALL_S, SAMPLE_WALL_S, SILENT_WALL_S
-from overfly.model.vetting import AHEAD_S
 
 IDLE_WAIT_S = 0.5
 """How long a turn in idle time may wait for the receiver's line. One in a reserved slot may wait for `ON_TIME_S`."""
@@ -74,7 +74,7 @@ class _Turn:
     is_overdue: bool = False
 
 
-class Line:
+class Backhaul:
     """Both directions of one station's line."""
 
     def __init__(self, host: Host, fleet: Fleet, tell: Callable[[str, msg.Message], None]) -> None:

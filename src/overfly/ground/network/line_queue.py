@@ -13,7 +13,7 @@ from itertools import count
 from operator import attrgetter
 
 from overfly.ground.network.messages import Slot
-from overfly.model.bundles import DataBundle
+from overfly.model.messaging.bundles import DataBundle
 
 _BY_PLACE, _BY_SLOT = attrgetter("place"), attrgetter("slot.start_s", "place")
 

@@ -28,8 +28,8 @@ from overfly.ground.network.messages import Heartbeat
 from overfly.ground.network.speeds import Speeds
 from overfly.ground.network.stand_in import StandIn
 from overfly.ground.network.stations import StationNews, Unread
-from overfly.model.fleet import Fleet
-from overfly.model.messages import Unbacked
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.messaging.messages import Unbacked
 from overfly.model.ports import Seat, StationHost
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, LEADER_WALL_S, PATIENCE_WALL_S, SILENT_WALL_S
 

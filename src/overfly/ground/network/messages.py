@@ -8,20 +8,27 @@ from typing import Literal
 
 from overfly.ground.network.tickets import Ticket
 from overfly.model import codec
-from overfly.model.almanac import FIRST_DIGEST, FleetVersion
-from overfly.model.bundles import ControlBundle, CustodySignal, Piece, SourceRoute
-from overfly.model.cloud_forecast import CloudForecast
+from overfly.model.calls.preconditions import Precondition
+from overfly.model.calls.principal import Principal
 from overfly.model.codec import Extensible
-from overfly.model.denial import Denial
+from overfly.model.fleets.almanac import FIRST_DIGEST, FleetVersion
 from overfly.model.identity import FIRST_ERA, Era, JobId
-from overfly.model.job import Answer, Delivery, Job
-from overfly.model.messages import Holding, MissedContact, NewVersions, Telecommand, Telemetry, Unbacked
-from overfly.model.outage import PlannedOutage
-from overfly.model.plan import BookedPass, Output
+from overfly.model.jobs.job import Answer, Delivery, Job
+from overfly.model.jobs.plan import BookedPass, Output
+from overfly.model.jobs.rehearsal import Rehearsed
+from overfly.model.messaging.bundles import ControlBundle, CustodySignal, Piece, SourceRoute
+from overfly.model.messaging.messages import (
+    Holding,
+    MissedContact,
+    NewVersions,
+    Telecommand,
+    Telemetry,
+    Unbacked,
+)
+from overfly.model.operations.cloud_forecast import CloudForecast
+from overfly.model.operations.denial import Denial
+from overfly.model.operations.outage import PlannedOutage
 from overfly.model.ports import Seat
-from overfly.model.preconditions import Precondition
-from overfly.model.principal import Principal
-from overfly.model.rehearsal import Rehearsed
 from overfly.model.timeouts import CALL_WALL_S
 
 _ASKS = "?"

@@ -9,8 +9,8 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from overfly.ground.network.messages import Heartbeat
+from overfly.model.messaging.real_sizes import WAITING_BYTES
 from overfly.model.ports import Clock
-from overfly.model.real_sizes import WAITING_BYTES
 from overfly.model.timeouts import ROUND_WALL_S
 
 MAX_KEPT = 5000

@@ -5,7 +5,8 @@ client repeats it elsewhere, gets an answer, and acts on that. No time limit is 
 after it has read its clock. So every change keeps this order:
 
 1. The site takes note of the state that the change is to meet.
-2. It gets a new sign of life from the client of this very try: see `api/waiting.py`. So that has not yet repeated it.
+2. It gets a new sign of life from the client of this very try: see `api/guards/waiting.py`. So that has not yet
+   repeated it.
 3. The change is made only if nothing about its subject has been decided since the first step.
 
 For the leader's decisions, the note is a `Ticket`. Any old one is safe, so a site uses the last that it has. If that is
@@ -13,7 +14,7 @@ overtaken, the leader sends a new one, and the site goes back to the second step
 length of their audit trail. For a cancellation it is the job's record, since a key is never used twice.
 A submission or a cancellation is also dropped once the time of its try is over.
 
-An operator's client can take the note itself, which needs no sign of life: see `model/preconditions.py`.
+An operator's client can take the note itself, which needs no sign of life: see `model/calls/preconditions.py`.
 """
 
 from collections.abc import Callable, Coroutine
@@ -21,7 +22,7 @@ from typing import Any
 
 from overfly.model import codec
 from overfly.model.codec import Extensible
-from overfly.model.job import Answer
+from overfly.model.jobs.job import Answer
 
 IsWaiting = Callable[[], Coroutine[Any, Any, bool]]
 """Finds out whether a request's client is still waiting for the answer. It looks only after it has been called."""

@@ -18,7 +18,7 @@ from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Fetch, ProductLost
 from overfly.ground.products.parts import parts_of
 from overfly.model import codec
-from overfly.model.job import Answer, Delivery
+from overfly.model.jobs.job import Answer, Delivery
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S
 
 

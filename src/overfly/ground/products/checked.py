@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from overfly.ground.records.archive import Archive
 from overfly.model import codec
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.ports import DAMAGE, Disk
 
 _CHECKED = "segments checked"

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from overfly.ground.network.membership import Membership
 from overfly.ground.products.store import ProductStore
 from overfly.model import codec
-from overfly.model.job import Delivery
+from overfly.model.jobs.job import Delivery
 from overfly.model.ports import Host, sleep
 from overfly.model.timeouts import REST_WALL_S, STUCK_WALL_S
 

@@ -12,7 +12,7 @@ from overfly.ground.network.calls import UNSURE
 from overfly.ground.products.parts import parts_of
 from overfly.imaging.product import HEAD_BYTES, describe
 from overfly.imaging.provenance import Provenance
-from overfly.model.job import Answer, Delivery
+from overfly.model.jobs.job import Answer, Delivery
 
 UNREADABLE = 409
 """The code for a product whose bytes are the right ones, and are no image and no set of detections."""

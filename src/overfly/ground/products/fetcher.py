@@ -19,9 +19,9 @@ from overfly.ground.network.messages import TURN_S, Fetch, Purpose
 from overfly.ground.products.descriptions import UNREADABLE
 from overfly.ground.products.parts import may_be_part
 from overfly.ground.products.stalls import Stalls
-from overfly.model.fleet import LARGE_REAL_MB, Fleet
+from overfly.model.fleets.fleet import LARGE_REAL_MB, Fleet
 from overfly.model.future import Future, spawn
-from overfly.model.job import Answer, Delivery
+from overfly.model.jobs.job import Answer, Delivery
 from overfly.model.ports import Host, call_next_turn, sleep
 from overfly.model.timeouts import CALL_WALL_S, PATIENCE_WALL_S
 

@@ -13,7 +13,7 @@ from overfly.dtn.store import Store
 from overfly.ground.network import messages as msg
 from overfly.ground.products.transfer import PUSH_AGAIN_BYTES, PieceTransfer
 from overfly.model.future import spawn
-from overfly.model.plan import Output
+from overfly.model.jobs.plan import Output
 from overfly.model.ports import StationHost, call_next_turn
 from overfly.model.timeouts import BEAT_WALL_S, POLL_WALL_S, ROUND_WALL_S
 

@@ -18,9 +18,9 @@ from overfly.ground.network import messages as msg
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.stations import sites_for_pieces
 from overfly.ground.turns import InTurns
-from overfly.model.fleet import Fleet
-from overfly.model.messages import Unbacked
-from overfly.model.plan import Output
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.messages import Unbacked
 from overfly.model.ports import Host
 from overfly.model.timeouts import ROUND_WALL_S
 

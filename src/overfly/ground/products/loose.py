@@ -10,10 +10,10 @@ from dataclasses import dataclass, field
 from overfly.dtn.index import Held
 from overfly.dtn.store import Store
 from overfly.ground.products.parts import is_same, output_of
-from overfly.model.fleet import Settings
+from overfly.model.fleets.fleet import Settings
 from overfly.model.future import spawn
-from overfly.model.job import Delivery, Parts
-from overfly.model.plan import Output
+from overfly.model.jobs.job import Delivery, Parts
+from overfly.model.jobs.plan import Output
 from overfly.model.ports import Clock, next_turn
 
 

@@ -13,9 +13,9 @@ from overfly.ground.network.membership import Membership
 from overfly.ground.products.sweep import SWEEP_S
 from overfly.ground.products.uploads import Uploads
 from overfly.model.errors import Unavailable
-from overfly.model.job import Delivery
+from overfly.model.jobs.job import Delivery
+from overfly.model.jobs.receipt import RECEIPTS, receipted
 from overfly.model.ports import Host, sleep
-from overfly.model.receipt import RECEIPTS, receipted
 from overfly.model.timeouts import FROZEN_WALL_S, REST_WALL_S, SILENT_WALL_S
 
 READ_MB = 250

@@ -12,7 +12,7 @@ import hashlib
 from collections.abc import Callable
 
 from overfly.ground.products.parts import parts_of
-from overfly.model.job import Delivery
+from overfly.model.jobs.job import Delivery
 from overfly.model.ports import ObjectStore
 
 NO_OWNER = ""

@@ -21,8 +21,8 @@ import google_crc32c
 
 from overfly.model import codec
 from overfly.model.errors import Unreadable
-from overfly.model.job import Delivery
-from overfly.model.plan import Output
+from overfly.model.jobs.job import Delivery
+from overfly.model.jobs.plan import Output
 from overfly.model.ports import PARTS, PRODUCTS, Disk
 
 _CRC_BYTES = 4

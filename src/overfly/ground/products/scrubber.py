@@ -46,7 +46,7 @@ from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.future import spawn
 from overfly.model.identity import FIRST_ERA, Era
-from overfly.model.job import Delivery, JobRecord
+from overfly.model.jobs.job import Delivery, JobRecord
 from overfly.model.ports import SiteHost, next_turn, sleep
 from overfly.model.timeouts import FROZEN_WALL_S, REST_WALL_S, SAMPLE_WALL_S, SILENT_WALL_S
 

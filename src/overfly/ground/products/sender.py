@@ -9,7 +9,7 @@ from functools import partial
 from typing import NamedTuple
 
 from overfly.ground.network.calls import QUEUED, Calls
-from overfly.ground.network.line import Line
+from overfly.ground.network.line import Backhaul
 from overfly.ground.network.line_queue import Crossing
 from overfly.ground.network.messages import Fetch, Purpose
 from overfly.ground.products.store import ProductStore
@@ -32,7 +32,7 @@ class ProductSender:
     def __init__(
         self,
         clock: Clock,
-        line: Line,
+        line: Backhaul,
         calls: Calls,
         products: ProductStore,
         send: Callable[[Fetch], None],

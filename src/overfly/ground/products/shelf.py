@@ -17,10 +17,10 @@ from overfly.ground.products import parts
 from overfly.ground.products.loose import LoosePieces
 from overfly.ground.products.parts import Fault, Label, is_same, output_of, parts_of, place_of
 from overfly.model import codec
-from overfly.model.bundles import Piece
 from overfly.model.future import spawn
-from overfly.model.job import Delivery
-from overfly.model.plan import Output
+from overfly.model.jobs.job import Delivery
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.bundles import Piece
 from overfly.model.ports import DAMAGE, PRODUCTS, UNCLAIMED, Host, sleep
 from overfly.model.timeouts import REST_WALL_S
 

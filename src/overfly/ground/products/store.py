@@ -25,11 +25,11 @@ from overfly.ground.products.shelf import Shelf
 from overfly.ground.products.uploads import Uploads
 from overfly.imaging.product import HEAD_BYTES
 from overfly.model.errors import Unavailable
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.future import Future, spawn
-from overfly.model.job import Answer, Delivery
+from overfly.model.jobs.job import Answer, Delivery
+from overfly.model.messaging.real_sizes import output_bytes
 from overfly.model.ports import Host, next_turn
-from overfly.model.real_sizes import output_bytes
 from overfly.model.timeouts import CALL_WALL_S, HUNG_WALL_S
 
 MAX_NAMED = 64

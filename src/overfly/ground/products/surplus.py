@@ -18,7 +18,7 @@ from overfly.ground.products.store import ProductStore
 from overfly.ground.records.registry import Registry
 from overfly.model import codec
 from overfly.model.errors import Unavailable
-from overfly.model.job import Delivery
+from overfly.model.jobs.job import Delivery
 from overfly.model.ports import SiteHost, sleep
 from overfly.model.timeouts import CALL_WALL_S, FROZEN_WALL_S, LEADER_WALL_S, REST_WALL_S
 

@@ -21,9 +21,9 @@ from msgspec.structs import replace
 
 from overfly.ground.records.schema import HEAD, STORE_MARK, head_of, revision_of
 from overfly.model import codec
-from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import Unavailable
 from overfly.model.identity import FIRST_ERA, Era
+from overfly.model.inputs.decoding import UNDECODABLE
 from overfly.model.ports import Entry, ObjectStore, SiteHost
 from overfly.model.timeouts import HUNG_WALL_S, STUCK_WALL_S
 

@@ -19,13 +19,13 @@ from overfly.dtn.store import Store
 from overfly.ground.network import messages as msg
 from overfly.ground.network.calls import Calls
 from overfly.model import codec
-from overfly.model.decoding import UNDECODABLE
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.future import spawn
-from overfly.model.job import Answer
-from overfly.model.plan import Output
+from overfly.model.inputs.decoding import UNDECODABLE
+from overfly.model.jobs.job import Answer
+from overfly.model.jobs.plan import Output
+from overfly.model.messaging.real_sizes import WAITING_BYTES
 from overfly.model.ports import Host
-from overfly.model.real_sizes import WAITING_BYTES
 from overfly.model.timeouts import PATIENCE_WALL_S
 
 PUSH_AGAIN_BYTES = 64 * 1024

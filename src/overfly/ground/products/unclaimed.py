@@ -13,11 +13,11 @@ from overfly.ground.network.messages import MAX_ASKED, AskRemoved
 from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import HEAD, head_of
 from overfly.model import codec
-from overfly.model.bundles import Piece
-from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import Unavailable, Unreadable
 from overfly.model.identity import JobId
-from overfly.model.job import Answer
+from overfly.model.inputs.decoding import UNDECODABLE
+from overfly.model.jobs.job import Answer
+from overfly.model.messaging.bundles import Piece
 from overfly.model.ports import UNCLAIMED, Host, Records, next_turn, sleep
 from overfly.model.timeouts import CALL_WALL_S, FROZEN_WALL_S, SILENT_WALL_S
 

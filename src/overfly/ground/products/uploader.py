@@ -16,7 +16,7 @@ from overfly.ground.products.uploads import Uploads
 from overfly.ground.records.registry import Registry
 from overfly.model.errors import Unavailable
 from overfly.model.future import spawn
-from overfly.model.job import JobRecord
+from overfly.model.jobs.job import JobRecord
 from overfly.model.ports import PRODUCTS, SiteHost, next_turn, sleep
 from overfly.model.timeouts import SAMPLE_WALL_S, SILENT_WALL_S
 

@@ -22,9 +22,9 @@ from overfly.ground.products.tenancy import FOLDERS
 from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future, spawn
-from overfly.model.job import Delivery
+from overfly.model.jobs.job import Delivery
+from overfly.model.jobs.receipt import RECEIPTS, Receipt
 from overfly.model.ports import Host, ObjectStore
-from overfly.model.receipt import RECEIPTS, Receipt
 from overfly.model.timeouts import HUNG_WALL_S, ROUND_WALL_S
 
 _DOUBTED = "doubted in the object store"

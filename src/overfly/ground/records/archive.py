@@ -43,14 +43,14 @@ from overfly.ground.records.schema import (
     unpack,
 )
 from overfly.model import codec
+from overfly.model.calls.listing import Change, place_of
 from overfly.model.codec import Extensible
 from overfly.model.errors import Unavailable, Unreadable
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.future import Future
-from overfly.model.history import JobHistory
 from overfly.model.identity import FIRST_ERA, Era, next_era
-from overfly.model.job import JobRecord
-from overfly.model.listing import Change, place_of
+from overfly.model.jobs.history import JobHistory
+from overfly.model.jobs.job import JobRecord
 from overfly.model.ports import DAMAGE, SEGMENTS, Disk, SiteHost, next_turn
 from overfly.model.timeouts import CALL_WALL_S
 

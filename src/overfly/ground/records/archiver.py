@@ -57,7 +57,7 @@ from overfly.ground.records.schema import (
 )
 from overfly.ground.records.strays import take_in_products
 from overfly.model.errors import Unavailable
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.ports import Entry, SiteHost, sleep
 from overfly.model.timeouts import CALL_WALL_S, SILENT_WALL_S, STUCK_WALL_S
 

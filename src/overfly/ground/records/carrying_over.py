@@ -13,10 +13,10 @@ from msgspec.structs import replace
 
 from overfly.ground.records import schema
 from overfly.ground.records.schema import HISTORY, JOB, LIVE
-from overfly.model.fleet import Fleet
-from overfly.model.history import JobHistory
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.identity import JobId
-from overfly.model.job import Delivery, Job, JobRecord
+from overfly.model.jobs.history import JobHistory
+from overfly.model.jobs.job import Delivery, Job, JobRecord
 
 RECORDS_LOST = "the latest job records were lost while this job was under way. It may have ended since"
 _GIVEN_UP = (

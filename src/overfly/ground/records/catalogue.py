@@ -15,11 +15,11 @@ from itertools import islice, takewhile
 
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.schema import HEAD, JOBS_AND_HEAD, TOMBSTONE, Head, decode_record, head_of
+from overfly.model.calls.listing import Change, Changes, Page, Query, place_at, place_of
 from overfly.model.errors import Unavailable
-from overfly.model.expiry import DELETED, Horizon
 from overfly.model.future import Future, spawn
-from overfly.model.job import UNDER_WAY, JobRecord
-from overfly.model.listing import Change, Changes, Page, Query, place_at, place_of
+from overfly.model.jobs.expiry import DELETED, Horizon
+from overfly.model.jobs.job import UNDER_WAY, JobRecord
 from overfly.model.ports import Entry, Records
 
 MAX_SCANNED = 2000

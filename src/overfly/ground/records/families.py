@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from overfly.ground.records import schema
 from overfly.model import codec
-from overfly.model.backup import DESK
+from overfly.model.calls.backup import DESK
 
 
 class Fate(Enum):

@@ -36,16 +36,16 @@ from overfly.ground.records.schema import (
     digests_in,
 )
 from overfly.model import codec
+from overfly.model.calls.audit_log import Act, appending
+from overfly.model.calls.principal import FIRST_OPERATOR
 from overfly.model.codec import Extensible
 from overfly.model.errors import Refused, Unavailable
-from overfly.model.expiry import Horizon
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.identity import FIRST_ERA, Era, JobId, next_era
-from overfly.model.job import Delivery
+from overfly.model.jobs.expiry import Horizon
+from overfly.model.jobs.job import Delivery
+from overfly.model.jobs.receipt import RECEIPTS, receipted
 from overfly.model.ports import PRODUCTS
-from overfly.model.principal import FIRST_OPERATOR
-from overfly.model.receipt import RECEIPTS, receipted
-from overfly.model.trail import Act, appending
 
 
 class Remains(Extensible, frozen=True):

@@ -16,10 +16,10 @@ from overfly.ground.records.archive import Archive
 from overfly.ground.records.schema import TOMBSTONE, UNLOGGED, Head, decode_record
 from overfly.model import codec
 from overfly.model.errors import Unavailable
-from overfly.model.expiry import Horizon
 from overfly.model.future import spawn
 from overfly.model.identity import FIRST_ERA, Era
-from overfly.model.job import Delivery, JobRecord
+from overfly.model.jobs.expiry import Horizon
+from overfly.model.jobs.job import Delivery, JobRecord
 from overfly.model.ports import DAMAGE, SiteHost, next_turn, sleep
 from overfly.model.timeouts import REST_WALL_S
 

@@ -31,9 +31,9 @@ from overfly.ground.records.schema import (
 )
 from overfly.model import codec
 from overfly.model.errors import Unavailable
-from overfly.model.history import JobHistory
 from overfly.model.identity import Era, JobId
-from overfly.model.job import JobRecord
+from overfly.model.jobs.history import JobHistory
+from overfly.model.jobs.job import JobRecord
 from overfly.model.ports import Entry, SiteHost
 
 MAX_PER_READ = 500

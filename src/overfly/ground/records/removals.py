@@ -18,6 +18,7 @@ from msgspec.structs import replace
 
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.tickets import IsWaiting
+from overfly.ground.records.audit_log import entries_after
 from overfly.ground.records.registry import MAX_PER_READ, Registry
 from overfly.ground.records.schema import (
     EXPIRY,
@@ -30,16 +31,15 @@ from overfly.ground.records.schema import (
     policy_of,
     revision_of,
 )
-from overfly.ground.records.trail import entries_after
+from overfly.model.calls.audit_log import AnyEntry, count_key
+from overfly.model.calls.preconditions import Precondition, require, version_of
 from overfly.model.errors import Unavailable
-from overfly.model.expiry import DELETED, Expiring, ExpiryPolicy, ExpiryStatus
 from overfly.model.future import Future, spawn
 from overfly.model.identity import JobId
-from overfly.model.job import JobRecord
-from overfly.model.messages import SKEW_S
+from overfly.model.jobs.expiry import DELETED, Expiring, ExpiryPolicy, ExpiryStatus
+from overfly.model.jobs.job import JobRecord
+from overfly.model.messaging.messages import SKEW_S
 from overfly.model.ports import Entry, SiteHost, next_turn
-from overfly.model.preconditions import Precondition, require, version_of
-from overfly.model.trail import AnyEntry, count_key
 
 DELETIONS = count_key("deletions")
 """Every commit that writes a tombstone writes this key too."""

@@ -6,25 +6,25 @@
     draining/KEY the record of a job that was archived while it still had its plan: see `archiver.py`.
     history/KEY    what happened to it, from its end until it is archived.
     unlogged/KEY its earliest possible deadline, from its delivery until that has been logged: see `registry.py`.
-    vacating/KEY storage that satellites have not reported free, once its plan has gone: see `sequencer/vacating.py`.
-    learned      how steps, links and deliveries have been seen to perform: see `sequencer/learning.py`.
+    vacating/KEY an ended plan's storage that satellites have not reported free: see `sequencer/stores/vacating.py`.
+    learned      how steps, links and deliveries have been seen to perform: see `sequencer/telemetry/learning.py`.
     flight       what the batteries and cameras have done for plans that are gone: see `resources/flight.py`.
     hearings     when the latest leaders began to listen for overdue jobs' products: see `sequencer/hearings.py`.
-    read-telemetry/NODE how far leaders have read a satellite's telemetry: see `sequencer/read_telemetry.py`.
-    seats        where the shards of a term run: see `sequencer/seats.py`.
+    read-telemetry/NODE how far leaders have read a satellite's telemetry: see `sequencer/telemetry/read_telemetry.py`.
+    seats        where the shards of a term run: see `sequencer/sharding/seats.py`.
     batch        nothing. Its revision is that of the leader's latest batch of writes: see `writer.py`.
     job.archive  the head: the era of the records, how many segments the archive has, and what has expired.
     job.deleted/KEY the tombstone of a deleted product, until it is archived: see `removals.py`.
-    expiry       for how long products and jobs are kept: see `model/expiry.py`.
+    expiry       for how long products and jobs are kept: see `model/jobs/expiry.py`.
     segment/N    the latest segment, until enough sites have it on their disks.
     digest/N     what segment N must be: see `archive.py`.
     taken-in/SITE the latest era in which that site's products were given records: see `strays.py`.
-    fleet/BASIS/N version N of the fleet: see `sequencer/versions.py`.
+    fleet/BASIS/N version N of the fleet: see `sequencer/fleet_versions/versions.py`.
     store-mark   the latest mark of the fleet's folder in the object store: see `products/tenancy.py`.
     fleet/file   the fleet file that the fleet runs on: see `fleet/file_record.py`.
     pause        why admission is paused, while it is.
     backed-up    the mission time that the latest backup shows.
-    trail/...    the audit trail: see `model/trail.py`.
+    trail/...    the audit trail: see `model/calls/audit_log.py`.
 
 The leader changes them only through `writer.py`. Each key must have its family in `families.py`.
 """
@@ -37,17 +37,17 @@ from msgspec.structs import replace
 
 from overfly.model import codec
 from overfly.model.codec import Extensible
-from overfly.model.expiry import ExpiryPolicy, Horizon
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.future import Future
-from overfly.model.history import JobHistory, PlacedStep, Revision, placed_steps, planned_transfers
 from overfly.model.identity import FIRST_ERA, Era
-from overfly.model.job import Job, JobRecord
-from overfly.model.messages import CloudLimit, Loan, Run, StepError
-from overfly.model.pause import Pause
-from overfly.model.plan import Plan, Reservations, Task
+from overfly.model.jobs.expiry import ExpiryPolicy, Horizon
+from overfly.model.jobs.history import JobHistory, PlacedStep, Revision, placed_steps, planned_transfers
+from overfly.model.jobs.job import Job, JobRecord
+from overfly.model.jobs.plan import Plan, Reservations, Task
+from overfly.model.jobs.refusals import PlanTooLarge, Refusal
+from overfly.model.messaging.messages import CloudLimit, Loan, Run, StepError
+from overfly.model.operations.pause import Pause
 from overfly.model.ports import PAGE_BYTES, Entry, Records
-from overfly.model.refusals import PlanTooLarge, Refusal
 
 LEADER = "leader"
 JOB = "job/"

@@ -26,10 +26,10 @@ from overfly.ground.records.schema import HEAD, JOB, TAKEN_IN, TOMBSTONE, head_o
 from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.identity import FIRST_ERA, Era, JobId
-from overfly.model.job import Delivery
-from overfly.model.messages import Report
+from overfly.model.jobs.job import Delivery
+from overfly.model.jobs.receipt import RECEIPTS, receipted
+from overfly.model.messaging.messages import Report
 from overfly.model.ports import DAMAGE, PRODUCTS, Disk, Entry, SiteHost
-from overfly.model.receipt import RECEIPTS, receipted
 
 PRODUCTS_PER_READ = 100
 _TAKEN_IN = "products taken in"

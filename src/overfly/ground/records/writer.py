@@ -13,6 +13,7 @@ from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
+from overfly.ground.records.audit_log import entries_after
 from overfly.ground.records.schema import (
     BATCH,
     DRAINING,
@@ -26,14 +27,13 @@ from overfly.ground.records.schema import (
     encode,
     pack,
 )
-from overfly.ground.records.trail import entries_after
+from overfly.model.calls.audit_log import TOPICS, Act, AnyEntry, count_in, count_key, records_of
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future, spawn
-from overfly.model.history import JobHistory
-from overfly.model.job import JobRecord
-from overfly.model.plan import Reservations
+from overfly.model.jobs.history import JobHistory
+from overfly.model.jobs.job import JobRecord
+from overfly.model.jobs.plan import Reservations
 from overfly.model.ports import Entry, Records
-from overfly.model.trail import TOPICS, Act, AnyEntry, count_in, count_key, records_of
 
 BATCH_KEYS, BATCH_BYTES = 2000, 1_000_000
 """The limits of one batch of writes. A larger write goes alone, and `MAX_PLAN_BYTES` keeps it within etcd's limit."""
@@ -69,7 +69,7 @@ class FencedWriter:
         self._last_batch: dict[str, int] = {}
         self._for_next_batch: dict[str, bytes] = {}
         self._trail_counts = dict.fromkeys(TOPICS, 0)
-        self.legacy: Callable[[], dict[str, bytes]] = dict
+        self.battery_records: Callable[[], dict[str, bytes]] = dict
         """Returns the entries that keep what outlasts a plan. They are written with each plan's end or replacement."""
 
     def continue_trail(self, counts: Sequence[Entry | None]) -> None:
@@ -95,7 +95,7 @@ class FencedWriter:
         put |= {LIVE + record.key: encode(live) for record, live in jobs if live}
         absent = {JOB + record.key: 0 for record, live in jobs if live and live.plan.is_first}
         if any(live and not live.plan.is_first for _, live in jobs):
-            put |= self.legacy()
+            put |= self.battery_records()
         await self._write(_Write(put, expect=absent))
 
     async def end(self, history: JobHistory, earliest_due_s: float, act: Act | None = None) -> None:
@@ -119,10 +119,12 @@ class FencedWriter:
         """Replace an ended job's plan in the records by the storage that it has yet to vacate, which may be none."""
         key = remaining.owner
         put = {VACATING + key: remaining.packed} if remaining.packed else {}
-        await self._write(_Write(put | self.legacy(), delete=(LIVE + key, DRAINING + key, UNLOGGED + key)))
+        await self._write(
+            _Write(put | self.battery_records(), delete=(LIVE + key, DRAINING + key, UNLOGGED + key))
+        )
 
-    async def save_legacy(self) -> None:
-        if put := self.legacy():
+    async def save_battery_records(self) -> None:
+        if put := self.battery_records():
             await self._write(_Write(put))
 
     async def enact(self, act: Act, put: dict[str, bytes], delete: tuple[str, ...] = ()) -> None:

@@ -16,10 +16,10 @@ from overfly.ground.network.calls import Calls
 from overfly.ground.network.messages import AskReport, StationReport
 from overfly.ground.products.parts import is_same
 from overfly.ground.sequencer.keeper import FleetKeeper
-from overfly.ground.sequencer.shards import Owner
+from overfly.ground.sequencer.sharding.shards import ShardLink
 from overfly.model import codec
 from overfly.model.future import Future
-from overfly.model.job import Answer, Delivery, JobRecord
+from overfly.model.jobs.job import Answer, Delivery, JobRecord
 
 
 class _Word(NamedTuple):
@@ -31,7 +31,7 @@ class Confirmations:
     def __init__(self, state: FleetKeeper, calls: Calls) -> None:
         self._state, self._calls = state, calls
 
-    async def bear_out(self, record: JobRecord, sites: Sequence[str], owner: Owner) -> bool:
+    async def bear_out(self, record: JobRecord, sites: Sequence[str], owner: ShardLink) -> bool:
         """Return whether the answers of `sites` agree with a job's ending. If not, its shard gets them."""
         state, asked_s = self._state, self._state.now_s
         words = await self._ask(

@@ -14,7 +14,7 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.records.schema import HEARINGS, encode
 from overfly.ground.records.writer import FencedWriter
 from overfly.model import codec
-from overfly.model.job import JobRecord
+from overfly.model.jobs.job import JobRecord
 from overfly.model.ports import Entry
 
 

@@ -11,13 +11,13 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Heartbeat
 from overfly.ground.network.stations import StationNews
-from overfly.ground.sequencer.known_nodes import KnownNodes
-from overfly.ground.sequencer.shards import Shards
+from overfly.ground.sequencer.sharding.shards import Shards
+from overfly.ground.sequencer.telemetry.known_nodes import KnownNodes
 from overfly.ground.stream import changes
 from overfly.ground.stream.changes import Change
 from overfly.ground.term import Term
 from overfly.model.codec import Message
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.ports import Host
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, ROUND_WALL_S, SAMPLE_WALL_S
 

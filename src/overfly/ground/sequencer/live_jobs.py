@@ -17,22 +17,24 @@ from overfly.ground.estimation.incidents import IncidentLog
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.ground.sequencer.admission.usage import Usage
-from overfly.ground.sequencer.committer import Committer
+from overfly.ground.sequencer.booking.committer import Committer
+from overfly.ground.sequencer.booking.pass_schedule import PassSchedule
+from overfly.ground.sequencer.booking.planner_queue import PlannerQueue
 from overfly.ground.sequencer.confirmations import Confirmations
 from overfly.ground.sequencer.keeper import FleetKeeper
-from overfly.ground.sequencer.pass_schedule import PassSchedule
-from overfly.ground.sequencer.planner_queue import PlannerQueue
-from overfly.ground.sequencer.shards import Owner, Shards
+from overfly.ground.sequencer.sharding.shards import ShardLink, Shards
+from overfly.ground.sequencer.stores.vacating import Vacating
 from overfly.ground.sequencer.unfollowed import Unfollowed
-from overfly.ground.sequencer.vacating import Vacating
 from overfly.ground.stream import messages as said
+from overfly.ground.stream.admission import Confirm
 from overfly.ground.stream.changes import Blamed, Slipped
+from overfly.ground.stream.requests import Verdict
+from overfly.model.calls.audit_log import Act
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
-from overfly.model.job import JobRecord
-from overfly.model.messages import EXPIRY_S
+from overfly.model.jobs.job import JobRecord
+from overfly.model.messaging.messages import EXPIRY_S
 from overfly.model.ports import SiteHost, next_turn
-from overfly.model.trail import Act
 
 JOBS_PER_TURN = 50
 """So many jobs are loaded or handed to a shard before other work may run, such as the heartbeats."""
@@ -80,7 +82,7 @@ class LiveJobs:
         shards.serve(said.SaveEnd, self._save_end)
         shards.serve(said.MarkLogged, self._mark_logged)
         shards.serve(said.Close, self._close)
-        shards.serve(said.Confirm, lambda _: writer.check())
+        shards.serve(Confirm, lambda _: writer.check())
         shards.hear(said.SetBack, self._set_back)
         shards.hear(said.Doubted, self._doubted)
         shards.hear(said.Evidence, lambda word: incidents.reported(word.failures, word.key, word.from_s))
@@ -101,7 +103,7 @@ class LiveJobs:
             except Exception as error:
                 self.log_bug(key, Bug.of(error))
 
-    async def settle(self, heir: Owner) -> None:
+    async def settle(self, heir: ShardLink) -> None:
         """Take back the plans that the shard before `heir` has not saved, and finish the writes that it has begun."""
         for key in [key for key in self._committer.unsaved if self._shards.of(key) is heir]:
             self._take_back(key)
@@ -189,7 +191,7 @@ class LiveJobs:
                 self.on_new_plan(record.key)
             self.saved[record.key].record = record
 
-    async def _save_end(self, asked: said.SaveEnd) -> said.Verdict:
+    async def _save_end(self, asked: said.SaveEnd) -> Verdict:
         record, act = asked.history.record, None
         if record.status == "cancelled":
             whose = f"the job of {record.owner}" if record.owner else ""
@@ -198,19 +200,19 @@ class LiveJobs:
         if asked.sites and not (
             await self._confirmations.bear_out(record, asked.sites, owner) and owner.is_open
         ):
-            return said.Verdict(False)
+            return Verdict(False)
         await self._writer.end(asked.history, asked.earliest_due_s, act)
         self.saved[record.key].record = record
         self.usage.discount(record.key)
         self._state.publish(Slipped(record, asked.history.revisions))
-        return said.Verdict(True)
+        return Verdict(True)
 
     async def _mark_logged(self, asked: said.MarkLogged) -> None:
         job = self.saved[asked.key]
         job.is_logged = job.is_announced = True
         await self._writer.mark_logged(asked.key)
 
-    async def _close(self, asked: said.Close) -> said.Verdict:
+    async def _close(self, asked: said.Close) -> Verdict:
         job = self.saved[key := asked.key]
         job.is_logged = job.is_announced = True
         try:
@@ -219,9 +221,9 @@ class LiveJobs:
             raise
         except Exception as error:
             self.log_bug(key, Bug.of(error))  # The job has ended, and only keeps its reservations.
-            return said.Verdict(False)
+            return Verdict(False)
         self._passes.forget(key)
         self.usage.forget(key)
         self._errors.pop(key, None)
         del self.saved[key]
-        return said.Verdict(True)
+        return Verdict(True)

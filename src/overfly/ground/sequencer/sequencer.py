@@ -26,48 +26,48 @@ from overfly.ground.records.schema import (
     read_all,
 )
 from overfly.ground.records.writer import FencedWriter
-from overfly.ground.sequencer.admin import Admin
 from overfly.ground.sequencer.admission.admissions import Admissions
-from overfly.ground.sequencer.committer import Committer
+from overfly.ground.sequencer.booking.committer import Committer
+from overfly.ground.sequencer.booking.exchanges import Exchanges
+from overfly.ground.sequencer.booking.pass_schedule import PassSchedule
+from overfly.ground.sequencer.booking.planner_queue import PlannerQueue
+from overfly.ground.sequencer.booking.repairs import Repairs
 from overfly.ground.sequencer.confirmations import Confirmations
-from overfly.ground.sequencer.denying import Denying
-from overfly.ground.sequencer.draining import Draining
-from overfly.ground.sequencer.exchanges import Exchanges
 from overfly.ground.sequencer.fence import OrderFence
-from overfly.ground.sequencer.forecasts import Forecasts
+from overfly.ground.sequencer.fleet_versions.draining import Draining
+from overfly.ground.sequencer.fleet_versions.version_sender import VersionSender
+from overfly.ground.sequencer.fleet_versions.versions import Versions
 from overfly.ground.sequencer.hearings import Hearings
-from overfly.ground.sequencer.herald import Herald
 from overfly.ground.sequencer.keeper import FleetKeeper
-from overfly.ground.sequencer.learning import Learning
 from overfly.ground.sequencer.live_jobs import JOBS_PER_TURN, LiveJobs
-from overfly.ground.sequencer.outlet import Outlet
-from overfly.ground.sequencer.overstays import Overstays
-from overfly.ground.sequencer.pass_schedule import PassSchedule
-from overfly.ground.sequencer.planner_queue import PlannerQueue
-from overfly.ground.sequencer.read_telemetry import ReadTelemetry
-from overfly.ground.sequencer.repairs import Repairs
-from overfly.ground.sequencer.reports import JobReports
-from overfly.ground.sequencer.savings import Savings
-from overfly.ground.sequencer.schedules import ScheduleBook
-from overfly.ground.sequencer.seats import Seats
-from overfly.ground.sequencer.shards import Shards
-from overfly.ground.sequencer.succession import Succession
-from overfly.ground.sequencer.vacating import Vacating
-from overfly.ground.sequencer.versions import Versions
-from overfly.ground.sequencer.vitals import Vitals, vitals_of
-from overfly.ground.sequencer.watch import FleetWatch
+from overfly.ground.sequencer.operators.admin import Admin
+from overfly.ground.sequencer.operators.denying import Denying
+from overfly.ground.sequencer.operators.forecasts import Forecasts
+from overfly.ground.sequencer.operators.schedules import ScheduleBook
+from overfly.ground.sequencer.operators.vitals import Vitals, vitals_of
+from overfly.ground.sequencer.sharding.outlet import Outlet
+from overfly.ground.sequencer.sharding.reports import JobReports
+from overfly.ground.sequencer.sharding.seats import Seats
+from overfly.ground.sequencer.sharding.shards import Shards
+from overfly.ground.sequencer.sharding.succession import Succession
+from overfly.ground.sequencer.stores.overstays import Overstays
+from overfly.ground.sequencer.stores.vacating import Vacating
+from overfly.ground.sequencer.telemetry.learning import Learning
+from overfly.ground.sequencer.telemetry.link_canceller import LinkCanceller
+from overfly.ground.sequencer.telemetry.read_telemetry import ReadTelemetry
+from overfly.ground.sequencer.telemetry.watch import FleetWatch
 from overfly.ground.site_parts import SiteParts
 from overfly.ground.stream.changes import OutageAdded
 from overfly.ground.uplink import CommandRouter, Uplinks
 from overfly.ground.workers import shards_wanted
 from overfly.model import codec
+from overfly.model.calls.audit_log import TOPICS, Act, count_key
 from overfly.model.errors import Unavailable
-from overfly.model.job import Answer, JobRecord
-from overfly.model.plan import Plan
+from overfly.model.jobs.job import Answer, JobRecord
+from overfly.model.jobs.plan import Plan
+from overfly.model.messaging.real_sizes import job_bytes
 from overfly.model.ports import next_turn, sleep
-from overfly.model.real_sizes import job_bytes
 from overfly.model.timeouts import BEAT_WALL_S
-from overfly.model.trail import TOPICS, Act, count_key
 from overfly.resources.flight import FlightMemory
 
 JOBS_PER_READ = 250
@@ -96,10 +96,10 @@ class Sequencer:
         self.incidents = incidents = IncidentLog(host, state)
         self.learning = Learning(host, state, writer)
         self.committer = committer = Committer(fleet, contacts, host.planners, self.term, host.now)
-        writer.legacy = self._flight_entry
+        writer.battery_records = self._flight_entry
         self.planners = planners = PlannerQueue(host, state, shards, committer)
         uplinks = Uplinks(host, CommandRouter(router, state), tell, writer.has_stepped)
-        self._savings = Savings(host, state, writer, committer, uplinks)
+        self._link_canceller = LinkCanceller(host, state, writer, committer, uplinks)
         self.passes = passes = PassSchedule(host, term, tell)
         self._vacating = vacating = Vacating(host, state, writer, committer, uplinks)
         confirmations = Confirmations(state, calls)
@@ -119,9 +119,15 @@ class Sequencer:
         self.succession = Succession(host, state, shards, seats, jobs, self.admissions)
         self._hearings = Hearings(state, writer)
         self._read_telemetry = ReadTelemetry(host, self.term, writer)
-        herald = Herald(host, state, uplinks, tell)
+        version_sender = VersionSender(host, state, uplinks, tell)
         self._versions = Versions(
-            host, state, writer, herald, Draining(state, uplinks, jobs.saved), jobs.saved, committer.ledger
+            host,
+            state,
+            writer,
+            version_sender,
+            Draining(state, uplinks, jobs.saved),
+            jobs.saved,
+            committer.ledger,
         )
         self.watch = FleetWatch(
             host,
@@ -137,7 +143,7 @@ class Sequencer:
             self._read_telemetry,
             passes,
             vacating,
-            herald,
+            version_sender,
             jobs.saved,
         )
         self._denying = Denying(host, state, writer, passes)
@@ -198,7 +204,7 @@ class Sequencer:
         self._hearings.recover(hearings)
         self.writer.continue_trail(counts)
         await self._read_telemetry.recover()
-        await self._savings.recover()
+        await self._link_canceller.recover()
         await self._denying.recover()
         await self._forecasts.recover()
         await self._recover_flight()
@@ -220,7 +226,7 @@ class Sequencer:
         self.term.keep(self.learning.watch)
         self.term.keep(self._exchanges.watch)
         self._forecasts.begin()
-        self.term.keep(self._savings.watch)
+        self.term.keep(self._link_canceller.watch)
         self.term.keep(self._keep_flight_recent)
 
     async def _read_records(self, keys: list[str]) -> list[JobRecord]:
@@ -248,12 +254,12 @@ class Sequencer:
 
     async def _keep_flight_recent(self) -> None:
         """Write what is known of the batteries again and again, so that no later leader takes idle time for work."""
-        await self.writer.save_legacy()
+        await self.writer.save_battery_records()
         while self.state.fleet.power:
             await sleep(self._host, max(FLIGHT_GAP_S, self.state.wall(BEAT_WALL_S)))
             if not self.term.is_open:
                 break
-            await self.writer.save_legacy()
+            await self.writer.save_battery_records()
 
     def _flight_entry(self) -> dict[str, bytes]:
         memory = self.committer.flight.memory()

@@ -17,13 +17,13 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.ground.repeats import end_fields
-from overfly.ground.sequencer.committer import Committer
-from overfly.ground.sequencer.pass_schedule import PassSchedule
-from overfly.ground.sequencer.vacating import Vacating
-from overfly.model.history import JobHistory
-from overfly.model.job import Job, JobRecord
-from overfly.model.messages import EXPIRY_S
-from overfly.model.plan import Reservations
+from overfly.ground.sequencer.booking.committer import Committer
+from overfly.ground.sequencer.booking.pass_schedule import PassSchedule
+from overfly.ground.sequencer.stores.vacating import Vacating
+from overfly.model.jobs.history import JobHistory
+from overfly.model.jobs.job import Job, JobRecord
+from overfly.model.jobs.plan import Reservations
+from overfly.model.messaging.messages import EXPIRY_S
 from overfly.model.ports import Host, sleep
 
 

@@ -16,7 +16,7 @@ import math
 from collections import Counter
 from collections.abc import Callable
 
-from overfly.model.job import Grant
+from overfly.model.jobs.job import Grant
 from overfly.model.timeouts import LEADER_WALL_S, ROUND_WALL_S
 
 _Account = tuple[bool, str | None]

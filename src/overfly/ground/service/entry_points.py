@@ -6,7 +6,7 @@ from typing import ParamSpec, TypeVar
 from overfly.ground.network.calls import UNSURE
 from overfly.model.errors import InputError, Unavailable
 from overfly.model.future import Future, spawn
-from overfly.model.job import Answer
+from overfly.model.jobs.job import Answer
 
 P = ParamSpec("P")
 T = TypeVar("T")

@@ -7,11 +7,11 @@ from msgspec.structs import replace
 from overfly.ground.network.tickets import IsWaiting, always_waiting
 from overfly.ground.records.removals import Removals
 from overfly.ground.service.entry_points import answered
+from overfly.model.calls.preconditions import Precondition
+from overfly.model.calls.principal import Principal
 from overfly.model.errors import Outdated
-from overfly.model.expiry import ExpiryChange, ExpiryStatus
-from overfly.model.job import Answer
-from overfly.model.preconditions import Precondition
-from overfly.model.principal import Principal
+from overfly.model.jobs.expiry import ExpiryChange, ExpiryStatus
+from overfly.model.jobs.job import Answer
 
 
 @dataclass(eq=False)

@@ -29,17 +29,17 @@ from overfly.ground.repeats import answer_cancel, answer_repeat
 from overfly.ground.service.credits import Credits
 from overfly.ground.service.entry_points import answered
 from overfly.model import codec
+from overfly.model.calls.listing import Changes, Page, Query
+from overfly.model.calls.principal import Principal
 from overfly.model.errors import InputError, Unavailable
-from overfly.model.expiry import DELETED
-from overfly.model.fleet import Fleet
-from overfly.model.history import JobHistory
-from overfly.model.job import Answer, Grant, Job, JobRecord, Quote
-from overfly.model.job_format import job_for_any_fleet, parse_job
-from overfly.model.listing import Changes, Page, Query
-from overfly.model.messages import Run
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.expiry import DELETED
+from overfly.model.jobs.history import JobHistory
+from overfly.model.jobs.job import Answer, Grant, Job, JobRecord, Quote
+from overfly.model.jobs.job_format import job_for_any_fleet, parse_job
+from overfly.model.jobs.rehearsal import Rehearsed
+from overfly.model.messaging.messages import Run
 from overfly.model.ports import SiteHost
-from overfly.model.principal import Principal
-from overfly.model.rehearsal import Rehearsed
 from overfly.model.timeouts import BEAT_WALL_S, HUNG_WALL_S, LEADER_WALL_S, ROUND_WALL_S
 
 DATED_WALL_S = HUNG_WALL_S

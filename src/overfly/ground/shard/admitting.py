@@ -13,14 +13,16 @@ from overfly.ground.repeats import answer_repeat
 from overfly.ground.shard.runner import JobRunner
 from overfly.ground.shard.submissions import Submission
 from overfly.ground.stream import messages as said
+from overfly.ground.stream.admission import EndTurn, Find, PlanJob, Refuse, TakeTurn
 from overfly.ground.stream.link import Link
+from overfly.ground.stream.requests import Answered
 from overfly.model.codec import encode
-from overfly.model.history import Revision
-from overfly.model.job import Answer, Job, JobRecord
-from overfly.model.job_format import fingerprint
-from overfly.model.plan import Plan
+from overfly.model.jobs.history import Revision
+from overfly.model.jobs.job import Answer, Job, JobRecord
+from overfly.model.jobs.job_format import fingerprint
+from overfly.model.jobs.plan import Plan
+from overfly.model.jobs.refusals import Obstacle, Refusal
 from overfly.model.ports import ShardHost
-from overfly.model.refusals import Obstacle, Refusal
 from overfly.orbits.light import start_in_turns
 
 
@@ -60,7 +62,7 @@ class Admitting:
         )
         first_s = submission.first_s - max(0.0, unseen.in_all_s - unseen.by_faults_s - job.not_before_s)
         is_overdue = received_s - first_s > share * job.deadline_s * (2 if is_urgent else 1)
-        turn = said.TakeTurn(
+        turn = TakeTurn(
             job.key,
             submission.who,
             is_urgent,
@@ -69,15 +71,15 @@ class Admitting:
             submission.ticket,
             is_overdue,
         )
-        if isinstance(verdict := await self._link.ask(turn), said.Answered):
+        if isinstance(verdict := await self._link.ask(turn), Answered):
             return verdict.answer
         if verdict.is_yes:
             try:
                 answer = await self._answer_known(submission) or await self._admit(submission, came_s)
             except Exception:  # Not `finally`, which also runs when an ended term is collected as garbage.
-                self._link.send(said.EndTurn(job.key))
+                self._link.send(EndTurn(job.key))
                 raise
-            self._link.send(said.EndTurn(job.key))
+            self._link.send(EndTurn(job.key))
             return answer
         is_too_slow = self._state.is_too_slow
         if not is_overdue:
@@ -87,7 +89,7 @@ class Admitting:
         return await self._answer_known(submission) or await self._refuse(job, refusal)
 
     async def _answer_known(self, submission: Submission) -> Answer | None:
-        record = (await self._link.ask(said.Find(submission.job.key))).record
+        record = (await self._link.ask(Find(submission.job.key))).record
         return answer_repeat(record, submission.job, submission.who) if record else None
 
     async def _admit(self, submission: Submission, came_s: float) -> Answer:
@@ -98,8 +100,8 @@ class Admitting:
             return await self._refuse(job, bug=Bug.of(error))
         if times.deliver_by_s < max(times.start_s, submission.first_s):
             return await self._refuse(job, Refusal(Obstacle.PLANNED_TOO_LATE))
-        found = await self._link.ask(said.PlanJob(job, times.start_s, times.deliver_by_s))
-        if isinstance(found, said.Answered):
+        found = await self._link.ask(PlanJob(job, times.start_s, times.deliver_by_s))
+        if isinstance(found, Answered):
             return found.answer
         assert found.plan is not None
         try:
@@ -112,7 +114,7 @@ class Admitting:
         return Answer(201, record)
 
     async def _refuse(self, job: Job, refusal: Refusal | None = None, bug: Bug | None = None) -> Answer:
-        return (await self._link.ask(said.Refuse(job.key, job.priority, refusal, bug))).answer
+        return (await self._link.ask(Refuse(job.key, job.priority, refusal, bug))).answer
 
     async def _times(self, submission: Submission, came_s: float) -> _Times:
         job = submission.job

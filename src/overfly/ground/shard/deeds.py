@@ -16,7 +16,7 @@ from overfly.ground.stream import messages as said
 from overfly.ground.stream.link import Link
 from overfly.ground.uplink import CommandRouter
 from overfly.model.future import Future
-from overfly.model.messages import Execute
+from overfly.model.messaging.messages import Execute
 
 DEEDS_PER_ECHO = 40
 

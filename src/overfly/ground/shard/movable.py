@@ -1,7 +1,7 @@
 """Offers jobs for an exchange, and holds those that take part until they have their new plans.
 
-`sequencer/exchanges.py` chooses the jobs, and has them planned. A job that is held takes no event, so it is still free
-to move when the plan that the sequencer has committed for it arrives.
+`sequencer/booking/exchanges.py` chooses the jobs, and has them planned. A job that is held takes no event, so it is
+still free to move when the plan that the sequencer has committed for it arrives.
 """
 
 from collections.abc import Callable, Mapping
@@ -13,6 +13,7 @@ from overfly.ground.jobs.events import Event
 from overfly.ground.records.schema import MAX_MOVED_BYTES, encode
 from overfly.ground.stream import messages as said
 from overfly.ground.stream.link import Handlers
+from overfly.ground.stream.requests import Verdict
 
 T = TypeVar("T")
 
@@ -35,7 +36,7 @@ class MovableJobs:
         requests = (self._ask(job, lambda job: job.move_request(asked.from_s)) for job in movable)
         return said.Requests(tuple(request for request in requests if request))
 
-    async def _hold(self, asked: said.Hold) -> said.Verdict:
+    async def _hold(self, asked: said.Hold) -> Verdict:
         """Hold the jobs if all can take their plans now, and be saved in one write with the others."""
         plans = asked.plans
         moves = ((self._may_move(plan.job), partial(JobController.accepts_move, plan=plan)) for plan in plans)
@@ -44,9 +45,9 @@ class MovableJobs:
             len(jobs) < len(plans)
             or len(encode((plans, [job.live for job in jobs]))) > asked.share * MAX_MOVED_BYTES
         ):
-            return said.Verdict(False)
+            return Verdict(False)
         self.held.update((plan.job, []) for plan in plans)
-        return said.Verdict(True)
+        return Verdict(True)
 
     def _ask(self, job: JobController, question: Callable[[JobController], T]) -> T | None:
         """Return a job's answer, or None if that raises. Such a job stays where it is, and harms no urgent one."""

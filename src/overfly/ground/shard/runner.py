@@ -24,12 +24,13 @@ from overfly.ground.shard.dependents import Dependents
 from overfly.ground.shard.movable import MovableJobs
 from overfly.ground.stream import messages as said
 from overfly.ground.stream.link import Handlers, Link
+from overfly.ground.stream.requests import Outcome
 from overfly.ground.turns import InTurns
 from overfly.ground.uplink import CommandRouter
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
-from overfly.model.job import JobRecord
-from overfly.model.messages import Report, Telemetry
+from overfly.model.jobs.job import JobRecord
+from overfly.model.messaging.messages import Report, Telemetry
 from overfly.model.ports import ShardHost
 
 _NOT_WRITING = (State.FOLLOWING, State.COLLECTING, State.PLANNING)
@@ -224,7 +225,7 @@ class JobRunner:
         try:
             outcome = await self._ask_for_plan(controller, asked)
         except Unavailable:
-            outcome = said.Outcome()
+            outcome = Outcome()
         except RemoteBug as error:
             self._log_error(controller, error)
             return self._perform_all(controller, controller.survive(error, was_planning=True))
@@ -232,7 +233,7 @@ class JobRunner:
 
     def _ask_for_plan(
         self, controller: JobController, asked: act.RequestPlan | act.ExtendStorage
-    ) -> Future[said.Outcome]:
+    ) -> Future[Outcome]:
         if isinstance(asked, act.ExtendStorage):
             return self.link.ask(said.ExtendStorage(asked.progress, asked.until_s))
         # The looks that a job may settle for stay where they are, and would only stay longer without a plan.

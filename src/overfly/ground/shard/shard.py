@@ -24,15 +24,17 @@ from overfly.ground.shard.runner import JobRunner
 from overfly.ground.shard.stations import ToldStations
 from overfly.ground.shard.submissions import Submissions
 from overfly.ground.stream import messages as said
+from overfly.ground.stream.admission import Call, Find, Undecided
 from overfly.ground.stream.changes import AnyChange, EvidenceRecalled, FleetChanged, PassesDenied, TermChanged
 from overfly.ground.stream.link import Handlers, Link
+from overfly.ground.stream.requests import Answered
 from overfly.ground.term import Term
 from overfly.ground.uplink import CommandRouter
 from overfly.model import codec
-from overfly.model.almanac import Almanac
 from overfly.model.errors import Unavailable
-from overfly.model.fleet import Fleet
-from overfly.model.job import Answer
+from overfly.model.fleets.almanac import Almanac
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job import Answer
 from overfly.model.ports import ShardHost
 from overfly.model.timeouts import HUNG_WALL_S, PATIENCE_WALL_S, STUCK_WALL_S
 
@@ -53,7 +55,7 @@ class Shard:
         handlers.hear(said.Reported, self._reported)
         handlers.hear(msg.StationReport, self._station_reported)
         handlers.hear(said.Direct, self._take_direct)
-        handlers.serve(said.Call, self._answer)
+        handlers.serve(Call, self._answer)
         handlers.serve(said.AskAccount, self._account)
         self._begin_stream(lambda _: None)
         self._unled_wall_s = 0.0
@@ -107,9 +109,9 @@ class Shard:
             self.term.spawn(self.jobs.await_deeds)
             clock = self.state.repeat_clock
             clock.count(self._host.now(), is_behind=self.state.is_behind)
-            self.link.send(said.Undecided(self.submissions.undecided_s, self._host.behind_s, clock.stood_s))
+            self.link.send(Undecided(self.submissions.undecided_s, self._host.behind_s, clock.stood_s))
 
-    async def _answer(self, asked: said.Call) -> said.Answered:
+    async def _answer(self, asked: Call) -> Answered:
         match call := asked.call:
             case msg.Admit():
                 answer = await self.submissions.answer(call, asked.crowded_s)
@@ -118,12 +120,12 @@ class Shard:
             case msg.AskRuns():
                 controller = self.jobs.controllers.get(call.key)
                 answer = Answer(200, body=encode(controller.telemetry.runs() if controller else ()))
-        return said.Answered(answer)
+        return Answered(answer)
 
     async def _cancel(self, key: str, by: str, until_s: float) -> Answer:
         if key in self.jobs.controllers and self._host.now() < until_s:
             return answer_cancel(await self.jobs.cancel(key, by))
-        record = (await self.link.ask(said.Find(key))).record
+        record = (await self.link.ask(Find(key))).record
         if record is None or not record.ended:
             raise Unavailable
         return answer_cancel(record)

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from overfly.ground.network.first_try import FirstTries
 from overfly.ground.network.membership import product_sites_in_order
 from overfly.ground.network.stations import StationNews, Unread
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.ports import ShardHost
 
 

@@ -23,14 +23,14 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.first_try import CLIENT_LISTENS_WALL_S
 from overfly.ground.network.messages import Admit, HungUp
 from overfly.ground.network.tickets import OVERTAKEN, Ticket
+from overfly.ground.stream.admission import Confirm, HeldUp, Wanted
 from overfly.ground.stream.link import Link
-from overfly.ground.stream.messages import Confirm, HeldUp, Wanted
+from overfly.model.calls.principal import Principal
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
-from overfly.model.job import Answer, Job
-from overfly.model.job_format import fingerprint
+from overfly.model.jobs.job import Answer, Job
+from overfly.model.jobs.job_format import fingerprint
 from overfly.model.ports import Clock
-from overfly.model.principal import Principal
 from overfly.model.timeouts import LEADER_WALL_S
 
 

@@ -9,15 +9,15 @@ from typing import Generic, TypeVar
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.slips import Slips
-from overfly.model.almanac import FleetVersion
 from overfly.model.codec import Message
-from overfly.model.contact import StandingLink
-from overfly.model.denial import Denial
-from overfly.model.history import Revision
-from overfly.model.job import JobRecord
-from overfly.model.messages import MissedContact, Telemetry
-from overfly.model.outage import PlannedOutage
-from overfly.model.performance import Performance
+from overfly.model.fleets.almanac import FleetVersion
+from overfly.model.fleets.contact import StandingLink
+from overfly.model.jobs.history import Revision
+from overfly.model.jobs.job import JobRecord
+from overfly.model.messaging.messages import MissedContact, Telemetry
+from overfly.model.operations.denial import Denial
+from overfly.model.operations.outage import PlannedOutage
+from overfly.model.operations.performance import Performance
 
 _Effect = TypeVar("_Effect")
 

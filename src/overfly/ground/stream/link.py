@@ -14,7 +14,8 @@ from typing import Any, TypeVar
 
 from overfly.ground.bugs import Bug, RemoteBug
 from overfly.ground.records.writer import Deposed
-from overfly.ground.stream.messages import Asked, Replied, Request, Result
+from overfly.ground.stream.messages import Asked, Replied, Result
+from overfly.ground.stream.requests import Request
 from overfly.ground.term import Term
 from overfly.model.codec import Message
 from overfly.model.errors import Unavailable

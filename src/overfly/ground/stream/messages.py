@@ -1,49 +1,27 @@
-"""What the sequencer and a shard say to each other, besides `changes.py`. All of it is plain data.
+"""What the sequencer and a shard say to each other, besides `changes.py` and `admission.py`.
 
+All of it is plain data.
 Every write, plan, telecommand and event passes through the sequencer, in the order of its shard's stream.
 """
 
-from typing import TYPE_CHECKING, Any, ClassVar, Generic, TypeVar, Union
+from typing import TYPE_CHECKING, Any, ClassVar, Union
 
 from overfly.ground.bugs import Bug
 from overfly.ground.estimation.stores import RoomTaken
 from overfly.ground.network import messages as msg
 from overfly.ground.network.stations import StationNews
-from overfly.ground.network.tickets import Ticket
 from overfly.ground.records.schema import LiveJob
+from overfly.ground.stream import admission
 from overfly.ground.stream.changes import AnyChange, EvidenceRecalled
+from overfly.ground.stream.requests import QUEUED_WALL_S, Answered, Outcome, Request, Verdict
 from overfly.model.codec import Message
-from overfly.model.history import JobHistory
-from overfly.model.incident import Failure
-from overfly.model.job import Answer, Job, JobRecord
-from overfly.model.messages import Telecommand, Telemetry
-from overfly.model.plan import CommandRoute, Plan, PlanRequest, Progress
-from overfly.model.principal import Principal
-from overfly.model.refusals import Refusal
-from overfly.model.timeouts import HUNG_WALL_S
+from overfly.model.jobs.history import JobHistory
+from overfly.model.jobs.job import JobRecord
+from overfly.model.jobs.plan import CommandRoute, Plan, PlanRequest, Progress
+from overfly.model.messaging.messages import Telecommand, Telemetry
+from overfly.model.operations.incident import Failure
 
 # Results
-
-
-class Verdict(Message, frozen=True):
-    is_yes: bool
-
-
-class Outcome(Message, frozen=True):
-    """A plan, which is committed unless it is a trial's, or else why there is none."""
-
-    plan: Plan | None = None
-    refusal: Refusal | None = None
-
-
-class Answered(Message, frozen=True):
-    """The answer for a client. If it is a refusal, that has been logged."""
-
-    answer: Answer
-
-
-class Found(Message, frozen=True):
-    record: JobRecord | None
 
 
 class Requests(Message, frozen=True):
@@ -64,94 +42,7 @@ class Account(Message, frozen=True):
     evidence: EvidenceRecalled
 
 
-Result = Account | Verdict | Outcome | Answered | Found | Requests | None
-_Result = TypeVar("_Result", bound=Result)
-
-
-class Request(Message, Generic[_Result], frozen=True):
-    """A message that is answered with a result of the given type."""
-
-    patience_wall_s: ClassVar[float] = HUNG_WALL_S
-    """If the sequencer has not answered for this long, the stream is stuck."""
-
-
-QUEUED_WALL_S = 30 * HUNG_WALL_S
-"""The patience of a request that queues for the planners."""
-
-
-# From a shard, about a new job
-
-
-class Find(Request[Found], frozen=True):
-    """Asks for a job's record, as a client may be shown it."""
-
-    key: str
-
-
-class TakeTurn(Request[Verdict | Answered], frozen=True):
-    """Asks for a submission's turn, which lasts until `EndTurn`.
-
-    The verdict is no, at once, if the queue is full. A try whose ticket has been overtaken gets its answer instead.
-    """
-
-    patience_wall_s: ClassVar[float] = QUEUED_WALL_S
-    key: str
-    who: Principal
-    is_urgent: bool
-    first_s: float
-    wanted_until_s: float
-    ticket: Ticket | None
-    is_overdue: bool = False
-    """Whether it has been turned away for so long that it is refused if it gets no turn."""
-
-
-class Wanted(Message, frozen=True):
-    """Says until when a try now waits for the answer to a submission."""
-
-    key: str
-    until_s: float
-
-
-class EndTurn(Message, frozen=True):
-    key: str
-
-
-class PlanJob(Request[Outcome | Answered], frozen=True):
-    """Asks for the first plan of a job whose turn it is. The shard must then `Save` it or `Revert` it."""
-
-    patience_wall_s: ClassVar[float] = QUEUED_WALL_S
-    job: Job
-    start_s: float
-    due_s: float
-
-
-class Refuse(Request[Answered], frozen=True):
-    """Asks for a new job to be refused, for a reason or for a bug that the shard has met."""
-
-    key: str
-    priority: str
-    refusal: Refusal | None = None
-    bug: Bug | None = None
-
-
-class Confirm(Request[None], frozen=True):
-    """Asks for a new read of the records, which shows that this term is still the latest."""
-
-
-class HeldUp(Message, frozen=True):
-    """Says that a try has taken long to come from this site."""
-
-    site: str
-
-
-class Undecided(Message, frozen=True):
-    """Says when the earliest submission began whose client may still be trying."""
-
-    since_s: float
-    behind_s: float = 0.0
-    """How long the sequencer's messages wait for the shard."""
-    stood_s: float = 0.0
-    """How much time the shard's clock of repeats has lost: see `network/repeat_clock.py`."""
+Result = Account | Verdict | Outcome | Answered | admission.Result | Requests | None
 
 
 # From a shard, about a live job
@@ -309,12 +200,6 @@ class Begin(Message, frozen=True):
     """The jobs in the shard's account that the records do not have."""
 
 
-class Call(Request[Answered], frozen=True):
-    call: msg.Admit | msg.Cancel | msg.AskRuns
-    crowded_s: float = 0
-    """For how long busy sites may have turned its client away."""
-
-
 class Reported(Message, frozen=True):
     """Passes on telemetry that `FleetState` has taken in, with the reports on this shard's jobs only."""
 
@@ -396,10 +281,7 @@ ToSequencer = (
     | Replied
     | Deed
     | Fenced
-    | Wanted
-    | EndTurn
-    | HeldUp
-    | Undecided
+    | admission.ToSequencer
     | Revert
     | WithdrawRepair
     | SetBack
@@ -419,7 +301,7 @@ ToShard = (
     | Reported
     | Direct
     | msg.StationReport
-    | msg.HungUp
+    | admission.ToShard
     | NodeChanged
     | OutageAnnounced
     | RoomTaken

@@ -5,7 +5,7 @@ from contextlib import suppress
 from datetime import UTC, date, datetime, time, timedelta
 
 from overfly.imaging.scenes.header import Header, Unsettled
-from overfly.model.fleet import SceneKeys
+from overfly.model.fleets.fleet import SceneKeys
 
 _TAGS = (
     "PRODUCT_START_TIME",

@@ -13,7 +13,7 @@ from rasterio.warp import reproject, transform
 
 from overfly.imaging.grid import Grid
 from overfly.imaging.raster import BANDS, Raster, Words
-from overfly.model.job import beside
+from overfly.model.jobs.job import beside
 
 
 def affine_of(grid: Grid) -> Affine:

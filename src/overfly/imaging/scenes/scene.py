@@ -33,9 +33,9 @@ from overfly.imaging.shares import as_shares
 from overfly.imaging.vegetation import CHANGE_THRESHOLD
 from overfly.imaging.windows import centres
 from overfly.model.errors import InputError, OverflyError, SceneUnreadable
-from overfly.model.fleet import CloudMask, SceneKeys
-from overfly.model.job import beside
-from overfly.model.scene_files import keys_for
+from overfly.model.fleets.fleet import CloudMask, SceneKeys
+from overfly.model.fleets.scene_files import keys_for
+from overfly.model.jobs.job import beside
 
 _CLOUD_PIXELS = 2**20
 """Small clouds are looked for among at most so many pixels. Over a whole tile, each is 20 m wide."""

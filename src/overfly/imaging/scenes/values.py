@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from overfly.imaging.raster import FULL_REFLECTANCE
 from overfly.imaging.scenes.bands import COLOURS, has_sensors_bands
 from overfly.imaging.scenes.header import Header, Unsettled
-from overfly.model.fleet import SceneKeys
+from overfly.model.fleets.fleet import SceneKeys
 
 _COUNTS = "uint8", "uint16", "int16", "uint32", "int32"
 DTYPES = (*_COUNTS, "float32", "float64")

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from overfly.model.job import Step
+from overfly.model.jobs.job import Step
 from overfly.orbits.kernel import Floats
 from overfly.orbits.light import allowed_spans
 from overfly.planning.problem.problem import Problem

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from overfly.model.artifact import Holders
+from overfly.model.jobs.artifact import Holders
 from overfly.planning.candidates.camera_reserve import open_overflights
 from overfly.planning.candidates.opportunities import READY, Load, find_offloads, find_on_board, finish
 from overfly.planning.candidates.overflights import Overflights, Scene

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from overfly.model.job import Step
+from overfly.model.jobs.job import Step
 from overfly.orbits.kernel import Floats
 from overfly.orbits.sky import Sky, cut_to
 from overfly.planning.problem.job_graph import TilePipeline

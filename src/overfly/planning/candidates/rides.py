@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 from numba import njit
 
-from overfly.model.plan import Point
+from overfly.model.jobs.plan import Point
 from overfly.orbits.earth import surface_km
 from overfly.orbits.kernel import Floats
 from overfly.planning.candidates.opportunities import Load, can_store, finish

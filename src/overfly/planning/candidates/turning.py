@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from overfly.model.job import Step
+from overfly.model.jobs.job import Step
 from overfly.planning.candidates.overflights import Overflights
 from overfly.planning.tier import TURNS, Tier
 from overfly.resources.kinds import CAMERA

@@ -7,7 +7,7 @@ has most of it, is one. The other is the site that is best to reach, over a line
 
 from collections.abc import Iterator
 
-from overfly.model.artifact import Artifact, Holders
+from overfly.model.jobs.artifact import Artifact, Holders
 from overfly.planning.placement.draft import Draft
 from overfly.planning.routing.search import search
 from overfly.planning.routing.transfers import RECEIVER

@@ -8,7 +8,7 @@ A backup must gain time to be worth its link time. Only an output that the old p
 since its second copy may have been lost.
 """
 
-from overfly.model.artifact import Holders
+from overfly.model.jobs.artifact import Holders
 from overfly.planning.placement.draft import Draft
 from overfly.planning.problem.job_graph import Work
 from overfly.planning.routing.search import ANY_NEIGHBOUR

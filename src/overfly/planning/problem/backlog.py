@@ -13,7 +13,7 @@ the same traffic look several times as heavy as when jobs start at once.
 
 import numpy as np
 
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.resources.ledger import Ledger
 from overfly.resources.timelines import BIN_S
 

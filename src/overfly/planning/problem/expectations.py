@@ -16,10 +16,10 @@ from collections.abc import Mapping
 import numpy as np
 
 from overfly.contacts.plan import ContactTable
-from overfly.model.fleet import Fleet
-from overfly.model.job import CAPTURE, Job
-from overfly.model.job_format import output_sizes_mb
-from overfly.model.performance import AS_DECLARED, LinkKind, Performance
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job import CAPTURE, Job
+from overfly.model.jobs.job_format import output_sizes_mb
+from overfly.model.operations.performance import AS_DECLARED, LinkKind, Performance
 
 _LEAST_RATE_SHARE = 0.5
 """However widely a link's rate varies, it is booked at this share of its mean or more."""

@@ -1,8 +1,8 @@
 """How far ahead the planner looks, which bounds the work of a search."""
 
-from overfly.model.fleet import Fleet
-from overfly.model.plan import PlanRequest
-from overfly.model.refusals import BeyondHorizon
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.plan import PlanRequest
+from overfly.model.jobs.refusals import BeyondHorizon
 
 _HOUR_S = 3600
 HORIZON_S = 30 * _HOUR_S

@@ -14,12 +14,12 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from overfly.model.artifact import Artifact
-from overfly.model.fleet import Fleet
-from overfly.model.job import CAPTURE, Job, Step
-from overfly.model.job_format import duration_s, output_sizes_mb
-from overfly.model.performance import Performance
-from overfly.model.plan import Progress
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.artifact import Artifact
+from overfly.model.jobs.job import CAPTURE, Job, Step
+from overfly.model.jobs.job_format import duration_s, output_sizes_mb
+from overfly.model.jobs.plan import Progress
+from overfly.model.operations.performance import Performance
 from overfly.planning.problem.expectations import Expectations
 from overfly.resources.timelines import Ints
 

@@ -6,16 +6,17 @@ The search reserves storage until the data expires, since it does not know the d
 - A relay needs room until `relay_s` after the piece has left. Its trail gives way to anything.
 - Any other data stays until word of the job's end comes, which is given `vacate_s` to leave the ground.
 
-Data that a fault keeps for longer may take another job's room: see `ground/sequencer/overstays.py`. Nothing but a fault
-may do that. So a job that cloud or its own plug-in can hold up keeps the last kind until its data expires. So does an
-output that is larger than the share which plans leave free, since one fault would be enough for it to take that room.
+Data that a fault keeps for longer may take another job's room: see `ground/sequencer/stores/overstays.py`. Nothing but
+a fault may do that. So a job that cloud or its own plug-in can hold up keeps the last kind until its data expires. So
+does an output that is larger than the share which plans leave free, since one fault would be enough for it to take that
+room.
 """
 
 import numpy as np
 
 from overfly.contacts.routes import Router
-from overfly.model.fleet import BUILT_IN_OPS
-from overfly.model.job import CAPTURE, DOWNLINK, Job
+from overfly.model.fleets.fleet import BUILT_IN_OPS
+from overfly.model.jobs.job import CAPTURE, DOWNLINK, Job
 from overfly.planning.problem.problem import Problem
 from overfly.resources import timelines as tl
 from overfly.resources.timelines import Ints, Rows

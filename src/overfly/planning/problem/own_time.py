@@ -1,6 +1,6 @@
 """Tells the jobs that choose their own time from those that want the earliest cameras."""
 
-from overfly.model.job import Job
+from overfly.model.jobs.job import Job
 from overfly.model.policy import PatiencePolicy, Policy
 
 

@@ -8,10 +8,10 @@ from numpy.typing import NDArray
 
 from overfly.contacts.plan import ContactPlan
 from overfly.contacts.routes import Reach
-from overfly.model.artifact import Holders
-from overfly.model.fleet import Fleet
-from overfly.model.messages import EXPIRY_S
-from overfly.model.plan import PlanRequest
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.artifact import Holders
+from overfly.model.jobs.plan import PlanRequest
+from overfly.model.messaging.messages import EXPIRY_S
 from overfly.planning.problem.backlog import Backlog
 from overfly.planning.problem.horizon import horizon_s
 from overfly.planning.problem.job_graph import JobGraph

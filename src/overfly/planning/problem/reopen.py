@@ -8,9 +8,9 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from overfly.model.fleet import Fleet
-from overfly.model.messages import ON_TIME_S
-from overfly.model.plan import Copy, Output, Plan, Progress, Transfer
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.plan import Copy, Output, Plan, Progress, Transfer
+from overfly.model.messaging.messages import ON_TIME_S
 from overfly.planning.problem.problem import Problem
 
 

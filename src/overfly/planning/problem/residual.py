@@ -17,10 +17,10 @@ from itertools import pairwise
 import numpy as np
 from msgspec.structs import replace
 
-from overfly.model.artifact import Artifact, Holders
-from overfly.model.fleet import GROUND
-from overfly.model.job import CAPTURE, unneeded_steps
-from overfly.model.plan import BookedPass, Copy, Output, Progress, Task, Transfer
+from overfly.model.fleets.fleet import GROUND
+from overfly.model.jobs.artifact import Artifact, Holders
+from overfly.model.jobs.job import CAPTURE, unneeded_steps
+from overfly.model.jobs.plan import BookedPass, Copy, Output, Progress, Task, Transfer
 from overfly.planning.problem.job_graph import Work
 from overfly.planning.problem.problem import Problem
 from overfly.planning.problem.reopen import deliveries

@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from overfly.contacts.plan import ContactPlan
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.resources.kinds import LINE_IN, LINE_OUT, PROCESSOR, TRANSMITTER
 from overfly.resources.ledger import Ledger
 from overfly.resources.timelines import NEVER, Ints

@@ -11,8 +11,8 @@ from collections.abc import Iterable
 import numpy as np
 from msgspec.structs import replace
 
-from overfly.model.fleet import GROUND, Fleet
-from overfly.model.plan import Copy, Plan, Progress
+from overfly.model.fleets.fleet import GROUND, Fleet
+from overfly.model.jobs.plan import Copy, Plan, Progress
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import STORE, parts_of
 from overfly.resources.ledger import Ledger

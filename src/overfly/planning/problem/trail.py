@@ -9,8 +9,8 @@ from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
-from overfly.model.artifact import Artifact
-from overfly.model.plan import Copy, Progress, Task, Transfer
+from overfly.model.jobs.artifact import Artifact
+from overfly.model.jobs.plan import Copy, Progress, Task, Transfer
 from overfly.planning.problem.problem import Problem
 
 _EARLY_S = 240

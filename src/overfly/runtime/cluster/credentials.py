@@ -37,14 +37,14 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from overfly.contacts.notices import COMMITTED
-from overfly.model.almanac import basis_of
-from overfly.model.decoding import UNDECODABLE
-from overfly.model.endpoints import ENDPOINTS, Endpoints
+from overfly.model.calls.endpoints import ENDPOINTS, Endpoints
 from overfly.model.errors import InputError
-from overfly.model.fields import suggestion
-from overfly.model.file_description import WorldDescription, difference
-from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import copy_fleet, load_fleet
+from overfly.model.fleets.almanac import basis_of
+from overfly.model.fleets.file_description import WorldDescription, difference
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.fleet_file import copy_fleet, load_fleet
+from overfly.model.inputs.decoding import UNDECODABLE
+from overfly.model.inputs.fields import suggestion
 from overfly.runtime.cluster.file import Cluster, Host, JoinedHost, check_cluster, cluster_text, read_cluster
 from overfly.runtime.cluster.placement import place_again
 from overfly.runtime.durable import replacing_files, write_durably

@@ -17,10 +17,10 @@ from typing import Annotated, Any
 
 from msgspec import Meta, Struct, structs
 
-from overfly.model.decoding import read_toml
 from overfly.model.errors import InputError
-from overfly.model.fields import Positive, Table, Text, ZonedTime, convert, suggestion
-from overfly.model.fleet import Fleet, Place
+from overfly.model.fleets.fleet import Fleet, Place
+from overfly.model.inputs.decoding import read_toml
+from overfly.model.inputs.fields import Positive, Table, Text, ZonedTime, convert, suggestion
 from overfly.runtime.layout import Layout, services_of
 
 FIRST_PORT = 10_000

@@ -25,11 +25,11 @@ from msgspec.structs import replace
 from overfly.aio.duties import start_duty
 from overfly.contacts.notices import COMMITTED, NoticeFile, install_for_other_file, take_restored
 from overfly.ground.fleet.file_record import unstated_change
-from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
-from overfly.model.fields import suggestion
-from overfly.model.file_description import FileDescription, WorldDescription, difference
-from overfly.model.own_files import refuse_taken
+from overfly.model.fleets.file_description import FileDescription, WorldDescription, difference
+from overfly.model.inputs.decoding import UNDECODABLE
+from overfly.model.inputs.fields import suggestion
+from overfly.model.inputs.own_files import refuse_taken
 from overfly.model.timeouts import SAMPLE_WALL_S, SILENT_WALL_S
 from overfly.processes.parallel import usable_cores
 from overfly.processes.usage import Usage, live_cpu_s

@@ -20,7 +20,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, field
 
 from overfly.model.errors import InputError
-from overfly.model.fields import LARGEST, Table, convert, shown, suggestion
+from overfly.model.inputs.fields import LARGEST, Table, convert, shown, suggestion
 from overfly.runtime.cluster.credentials import HostBundle
 from overfly.workloads.faults import Fault
 from overfly.workloads.lines import read_json_lines

@@ -18,12 +18,12 @@ from pathlib import Path
 import msgspec
 
 from overfly.contacts.plan import ContactPlan
-from overfly.model.almanac import Almanac, FleetVersion
-from overfly.model.decoding import decode_toml, read_text
 from overfly.model.errors import InputError
-from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import copy_fleet
-from overfly.model.variation import EXACT
+from overfly.model.fleets.almanac import Almanac, FleetVersion
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.fleet_file import copy_fleet
+from overfly.model.fleets.variation import EXACT
+from overfly.model.inputs.decoding import decode_toml, read_text
 from overfly.runs.events import read_events
 from overfly.runs.history import HistoryEntry
 from overfly.runs.record import EVENTS_FOLDER, FAULTS, HISTORY, VARIATION, VERSIONS_FOLDER, WORKLOAD, Record

@@ -11,9 +11,9 @@ from overfly.contacts.notices import COMMITTED, NoticeFile
 from overfly.dtn.index import Held
 from overfly.dtn.proofs import is_genuine
 from overfly.model import codec
-from overfly.model.almanac import Almanac
-from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError, Unavailable
+from overfly.model.fleets.almanac import Almanac
+from overfly.model.inputs.decoding import UNDECODABLE
 from overfly.model.ports import PIECES, MakerKeys
 from overfly.runtime.cluster.credentials import EARLIER, HostBundle
 from overfly.runtime.layout import Folders

@@ -15,7 +15,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from overfly.model import codec
-from overfly.model.decoding import UNDECODABLE
+from overfly.model.inputs.decoding import UNDECODABLE
 from overfly.model.ports import Entry
 from overfly.runtime.durable import sync_folder, write_durably
 from overfly.runtime.etcd.checksums import (

@@ -14,8 +14,8 @@ from overfly.dtn.index import Held
 from overfly.dtn.signatures import Signed
 from overfly.dtn.wire.bundles import DECODED_TYPES
 from overfly.model import codec
-from overfly.model.decoding import UNDECODABLE
-from overfly.model.messages import Telecommand
+from overfly.model.inputs.decoding import UNDECODABLE
+from overfly.model.messaging.messages import Telecommand
 from overfly.runtime.layout import Deployment
 
 _DECODED = (*DECODED_TYPES, Telecommand | bytes, Signed, Held)

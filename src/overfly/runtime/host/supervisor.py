@@ -20,9 +20,9 @@ import time
 from collections.abc import AsyncIterator, Iterator, Sequence
 
 from overfly.aio.rpc import Channel
-from overfly.model.almanac import FIRST_DIGEST, Almanac
 from overfly.model.errors import InputError, OverflyError
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.almanac import FIRST_DIGEST, Almanac
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.timeouts import FROZEN_WALL_S, HUNG_WALL_S, ROUND_WALL_S, SAMPLE_WALL_S
 from overfly.runtime.clock import NOTICE_WALL_S, MissionClock
 from overfly.runtime.durable import read_if_readable

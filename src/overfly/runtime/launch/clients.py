@@ -19,12 +19,12 @@ import uvloop
 from yarl import URL
 
 from overfly.model import codec
-from overfly.model.confirming import HEADER, MAX_QUESTIONS, QUESTION, WAITED, confirming
-from overfly.model.fleet_file import texts_of
+from overfly.model.calls.confirming import HEADER, MAX_QUESTIONS, QUESTION, WAITED, confirming
+from overfly.model.fleets.fleet_file import texts_of
+from overfly.model.fleets.new_orbits import NewOrbits
 from overfly.model.future import Future, spawn
-from overfly.model.job import Answer, JobRecord
-from overfly.model.job_format import GEOJSON, GEOTIFF
-from overfly.model.new_orbits import NewOrbits
+from overfly.model.jobs.job import Answer, JobRecord
+from overfly.model.jobs.job_format import GEOJSON, GEOTIFF
 from overfly.model.timeouts import CALL_WALL_S, FROZEN_WALL_S, SAMPLE_WALL_S
 from overfly.runs.analysts import Analysts
 from overfly.runs.calls import Call

@@ -12,9 +12,9 @@ from pathlib import Path
 from overfly.dtn.index import Held
 from overfly.dtn.proofs import Warrantor, endorsement, is_genuine, seal_of, warrant_in
 from overfly.model import codec
-from overfly.model.bundles import Piece
-from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import Unavailable
+from overfly.model.inputs.decoding import UNDECODABLE
+from overfly.model.messaging.bundles import Piece
 from overfly.model.ports import PIECES
 from overfly.runtime.etcd.witnesses import is_sealed_with, marking_key, marks_kept_in
 from overfly.runtime.layout import Folders

@@ -20,7 +20,7 @@ from overfly.aio.duties import until_a_duty_fails
 from overfly.ground.workers import workers_wanted
 from overfly.imaging.imager import check_ops
 from overfly.model.errors import OverflyError
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.processes.parallel import usable_cores
 from overfly.runtime.etcd.binary import find_etcd
 from overfly.runtime.layout import ARCHIVE, Deployment, Folders, Layout, lay_out_locally

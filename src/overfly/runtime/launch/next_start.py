@@ -15,13 +15,13 @@ from msgspec import Struct
 
 from overfly.contacts.notices import last_committed
 from overfly.ground.fleet.file_record import last_file_in
-from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError
-from overfly.model.file_description import FileDescription, WorldDescription, difference
-from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import load_fleet
-from overfly.model.numbering import Numbering
-from overfly.model.roster import RosterChange, hardware_of, refuse_retired
+from overfly.model.fleets.file_description import FileDescription, WorldDescription, difference
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.fleets.numbering import Numbering
+from overfly.model.fleets.roster import RosterChange, hardware_of, refuse_retired
+from overfly.model.inputs.decoding import UNDECODABLE
 from overfly.runtime.durable import write_durably
 from overfly.runtime.ipn_numbers import has_numbering, note_joined
 from overfly.runtime.layout import Folders, Layout

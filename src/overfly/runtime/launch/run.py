@@ -15,8 +15,8 @@ from msgspec.structs import replace
 
 from overfly.aio.duties import start_duty
 from overfly.imaging.registry import not_installed
-from overfly.model.almanac import Almanac
-from overfly.model.fleet_file import load_fleet, with_files_copied
+from overfly.model.fleets.almanac import Almanac
+from overfly.model.fleets.fleet_file import load_fleet, with_files_copied
 from overfly.model.timeouts import BEAT_WALL_S
 from overfly.processes.usage import Usage
 from overfly.runs.record import EVENTS_FOLDER, Record

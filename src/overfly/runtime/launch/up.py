@@ -27,13 +27,13 @@ from msgspec.structs import replace
 from overfly.contacts.notices import install_for_other_file
 from overfly.imaging.imager import check_ops
 from overfly.model import codec
-from overfly.model.decoding import UNDECODABLE
-from overfly.model.endpoints import ENDPOINTS, Endpoints
+from overfly.model.calls.endpoints import ENDPOINTS, Endpoints
 from overfly.model.errors import InputError
-from overfly.model.file_description import FileDescription, WorldDescription
-from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import copy_fleet, load_fleet, plan_copy, with_files_copied
-from overfly.model.own_files import refuse_taken
+from overfly.model.fleets.file_description import FileDescription, WorldDescription
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.fleet_file import copy_fleet, load_fleet, plan_copy, with_files_copied
+from overfly.model.inputs.decoding import UNDECODABLE
+from overfly.model.inputs.own_files import refuse_taken
 from overfly.model.timeouts import ROUND_WALL_S
 from overfly.runtime.durable import (
     mend_from_spare,

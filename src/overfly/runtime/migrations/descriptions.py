@@ -12,9 +12,9 @@ from typing import Any
 import msgspec
 
 from overfly.model.errors import InputError
-from overfly.model.file_description import SIDECARS, WorldDescription
-from overfly.model.fleet import Fleet
-from overfly.model.fleet_file import load_fleet
+from overfly.model.fleets.file_description import SIDECARS, WorldDescription
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.fleet_file import load_fleet
 from overfly.runtime.same_world import describe_world
 
 

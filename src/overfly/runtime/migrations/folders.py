@@ -11,8 +11,8 @@ from pathlib import Path
 from overfly.dtn.index import Held
 from overfly.dtn.store import is_intact
 from overfly.model import codec
-from overfly.model.decoding import UNDECODABLE
 from overfly.model.errors import InputError, Unavailable
+from overfly.model.inputs.decoding import UNDECODABLE
 from overfly.model.inventory import Damaged
 from overfly.model.ports import PIECES
 from overfly.runtime.durable import mend_from_spare, read_if_there, write_durably, write_with_spare

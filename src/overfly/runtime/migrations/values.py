@@ -12,8 +12,8 @@ from typing import Any
 from overfly.ground.records.archive import GIVEN_UP, UNVOUCHED, Segment
 from overfly.ground.records.schema import digest_key
 from overfly.model import codec
-from overfly.model.decoding import UNDECODABLE
 from overfly.model.identity import FIRST_ERA
+from overfly.model.inputs.decoding import UNDECODABLE
 
 Step = Callable[[Any], object]
 

@@ -9,7 +9,7 @@ from collections.abc import Mapping
 from msgspec.structs import replace
 
 from overfly.ground.fleet.file_record import last_file_in
-from overfly.ground.fleet.updates import Outlook
+from overfly.ground.fleet.updates import FleetUpdates
 from overfly.ground.fleet.version_records import (
     ended_keys,
     first_orbits_entry,
@@ -22,10 +22,10 @@ from overfly.ground.fleet.version_records import (
 )
 from overfly.ground.records.schema import LAST_FILE
 from overfly.model import codec
-from overfly.model.almanac import Almanac, FleetVersion
-from overfly.model.fleet import Fleet
-from overfly.model.kept_orbits import orbit_digests
-from overfly.model.timeline import spliced
+from overfly.model.fleets.almanac import Almanac, FleetVersion
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.kept_orbits import orbit_digests
+from overfly.model.fleets.timeline import spliced
 
 
 def upgraded_versions(records: Mapping[str, bytes], fleet: Fleet, now_s: float) -> dict[str, bytes]:
@@ -48,7 +48,7 @@ def _as_manoeuvre(draft: FleetVersion) -> FleetVersion:
     return draft.with_timelines({name: (replace(one, is_manoeuvre=True),) for name, (one,) in timelines})
 
 
-def _as_one(outlook: Outlook, drafts: list[FleetVersion]) -> FleetVersion:
+def _as_one(outlook: FleetUpdates, drafts: list[FleetVersion]) -> FleetVersion:
     """Return one version with all the planned manoeuvres. It is due at once."""
     timelines = outlook.timelines(drafts[0].from_s, {name for draft in drafts for name in draft.satellites})
     for draft in drafts:

@@ -18,17 +18,17 @@ from pathlib import Path
 from typing import NoReturn
 
 from overfly.api import make_front, relay_to, serve
-from overfly.api.deliveries import Deliveries
 from overfly.api.desk import with_desk
-from overfly.api.latency import with_latency
-from overfly.api.loss import explaining_loss, naming_awaited, with_acceptance
+from overfly.api.monitoring.deliveries import Deliveries
+from overfly.api.monitoring.latency import with_latency
+from overfly.api.operations.loss import explaining_loss, naming_awaited, with_acceptance
 from overfly.ground.records.archive import count_in, record_in
 from overfly.ground.records.loss import Remains, records_after_loss, records_without_witness, remains_in
 from overfly.ground.records.schema import HEAD, Head, digest_key, head_of
 from overfly.model import codec
+from overfly.model.calls.sessions import name_of_run
 from overfly.model.errors import Refused
-from overfly.model.job import JobRecord
-from overfly.model.sessions import name_of_run
+from overfly.model.jobs.job import JobRecord
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.etcd.copies import RECORDS_FOLDER
 from overfly.runtime.etcd.member import AfterLoss, Disputed, Member, Mended

@@ -18,7 +18,7 @@ from pathlib import Path
 
 from overfly.model import codec
 from overfly.model.codec import Extensible
-from overfly.model.decoding import UNDECODABLE
+from overfly.model.inputs.decoding import UNDECODABLE
 from overfly.runtime.durable import sync_folder, write_durably
 from overfly.runtime.node.database import BLOBS, DAMAGE_FOUND, DATABASE, UNREADABLE, WAL
 

@@ -41,7 +41,7 @@ def sites_apart(deployment: Deployment, site: str) -> set[str]:
     )
 
 
-class Borrower:
+class RemotePlanners:
     """Holds the offers that a site gets, and takes them up while the site leads."""
 
     def __init__(

@@ -24,8 +24,8 @@ from obstore.store import S3Store
 
 from overfly.aio.duties import start_duty
 from overfly.model.errors import Unavailable
+from overfly.model.fleets.product_store import ProductStoreSettings
 from overfly.model.future import Future
-from overfly.model.product_store import ProductStoreSettings
 from overfly.model.timeouts import CALL_WALL_S, FROZEN_WALL_S, HUNG_WALL_S
 
 if TYPE_CHECKING:

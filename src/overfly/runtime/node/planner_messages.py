@@ -8,9 +8,9 @@ from collections.abc import Sequence
 from msgspec import Raw
 
 from overfly.aio.rpc import Message
-from overfly.model.almanac import FleetVersion
-from overfly.model.cloud_forecast import CloudForecast
-from overfly.model.plan import Reservations
+from overfly.model.fleets.almanac import FleetVersion
+from overfly.model.jobs.plan import Reservations
+from overfly.model.operations.cloud_forecast import CloudForecast
 
 
 class Reset(Message, frozen=True):

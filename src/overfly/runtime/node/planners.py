@@ -29,12 +29,12 @@ from msgspec.structs import replace
 from overfly.aio.duties import start_duty
 from overfly.aio.rpc import BlockingChannel, Channel, Message
 from overfly.model import codec
-from overfly.model.almanac import FleetVersion
-from overfly.model.cloud_forecast import CloudForecast
 from overfly.model.errors import Unavailable
+from overfly.model.fleets.almanac import FleetVersion
 from overfly.model.future import Future
-from overfly.model.plan import PlanRequest, Proposal, Reservations
-from overfly.model.refusals import Obstacle, Refusal
+from overfly.model.jobs.plan import PlanRequest, Proposal, Reservations
+from overfly.model.jobs.refusals import Obstacle, Refusal
+from overfly.model.operations.cloud_forecast import CloudForecast
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, FROZEN_WALL_S, HUNG_WALL_S, STUCK_WALL_S
 from overfly.planning.moves import Proposer
 from overfly.processes.forks import fork

@@ -4,7 +4,7 @@ import asyncio
 
 from overfly.imaging.imager import Imager, PlugInProcess
 from overfly.model.errors import OverflyError
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.ports import PlugInCall
 from overfly.model.timeouts import SILENT_WALL_S

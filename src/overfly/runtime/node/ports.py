@@ -17,10 +17,11 @@ from overfly.contacts.notices import COMMITTED, NoticeFile
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.products.objects import owner_of
 from overfly.imaging.computer import OnBoardComputer
-from overfly.model.bundles import Bundle
-from overfly.model.contact import Contact
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.contact import Contact
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.inventory import Damaged
+from overfly.model.messaging.bundles import Bundle
+from overfly.model.messaging.real_sizes import message_bytes
 from overfly.model.ports import (
     STALE_S,
     Clock,
@@ -32,7 +33,6 @@ from overfly.model.ports import (
     ShardProcesses,
     Witnessing,
 )
-from overfly.model.real_sizes import message_bytes
 from overfly.model.timeouts import SILENT_WALL_S
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.etcd.witnesses import SatelliteWitness, Witness

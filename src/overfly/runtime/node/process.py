@@ -23,10 +23,10 @@ from msgspec.structs import replace
 from overfly.aio.bridge import awaited
 from overfly.aio.duties import start_duty
 from overfly.api import answer_relayed, make_api
-from overfly.api.backups import backup_routes
-from overfly.api.metrics import Metrics
-from overfly.api.operators import operator_routes
-from overfly.api.right_clock import with_right_clock
+from overfly.api.guards.right_clock import with_right_clock
+from overfly.api.monitoring.metrics import Metrics
+from overfly.api.operations.backups import backup_routes
+from overfly.api.operations.routes import operator_routes
 from overfly.contacts.notices import RESTORED, NoticeFile
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.network.inbox import Inbox
@@ -45,7 +45,7 @@ from overfly.runtime.joiners import Addresses, HostVersions
 from overfly.runtime.layout import Deployment
 from overfly.runtime.migrations.folders import upgrade_files
 from overfly.runtime.node.disk_errors import DISK_ERROR, ending_for_disk_errors
-from overfly.runtime.node.lending import Borrower, Lender, sites_apart
+from overfly.runtime.node.lending import Lender, RemotePlanners, sites_apart
 from overfly.runtime.node.planners import PlannerPool, start_fork_server
 from overfly.runtime.node.ports import (
     ProcessHost,
@@ -216,7 +216,7 @@ class NodeProcess:
         def is_cut_from(other: str) -> bool:
             return other in sites and host.link_faults.cut(self._name, other)
 
-        borrower = Borrower(pool, is_cut_from, host.log)
+        borrower = RemotePlanners(pool, is_cut_from, host.log)
         lender = Lender(
             pool, partial(host.network.open, OFFER), lambda site: core.claims_term or is_cut_from(site)
         )

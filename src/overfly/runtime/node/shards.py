@@ -1,7 +1,7 @@
 """The shards that run at one site, as child processes. They come from its fork server, so one starts in milliseconds.
 
 A shard is lost if it ends, if it stands stopped, or if it is silent and does not run. One that is only slow is
-left alone, and slows the clock. The sequencer replaces a lost one: see `ground/sequencer/succession.py`.
+left alone, and slows the clock. The sequencer replaces a lost one: see `ground/sequencer/sharding/succession.py`.
 """
 
 import asyncio

@@ -24,7 +24,7 @@ import uvloop
 from overfly.aio.rpc import Channel, Message
 from overfly.imaging.imager import Imager
 from overfly.model.errors import OverflyError, SceneUnreadable
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.ports import PlugInCall
 from overfly.model.timeouts import BEAT_WALL_S

@@ -7,7 +7,7 @@ contact and the plan could name three different contacts, and a job would be set
 from collections.abc import Sequence
 
 from overfly.contacts.notices import NoticeFile
-from overfly.model.almanac import FIRST_DIGEST, Almanac, FleetVersion
+from overfly.model.fleets.almanac import FIRST_DIGEST, Almanac, FleetVersion
 
 
 class TrueOrbits:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from overfly.aio.rpc import Streams
 from overfly.model import codec
-from overfly.model.decoding import UNDECODABLE
+from overfly.model.inputs.decoding import UNDECODABLE
 from overfly.model.timeouts import SILENT_WALL_S
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.durable import read_if_readable, write_durably

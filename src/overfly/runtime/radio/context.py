@@ -7,12 +7,12 @@ from typing import ParamSpec
 
 from overfly.dtn.wire.bundles import Codec
 from overfly.dtn.wire.errors import Untrusted, WireError
-from overfly.model.fleet import Fleet
-from overfly.model.plan import Hop
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.variation import Variation
+from overfly.model.jobs.plan import Hop
+from overfly.model.messaging.real_sizes import bundle_bytes
 from overfly.model.ports import Clock, Node, NodeClock
-from overfly.model.real_sizes import bundle_bytes
 from overfly.model.timeouts import TICK_WALL_S
-from overfly.model.variation import Variation
 from overfly.runtime.radio.connection import Connection, Owner
 from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.runtime.radio.proofs import Proofs

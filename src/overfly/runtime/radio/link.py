@@ -26,10 +26,10 @@ from overfly.dtn.wire.errors import Unroutable, Untrusted, WireError
 from overfly.dtn.wire.messages import Reason
 from overfly.dtn.wire.reassembly import Reassembly
 from overfly.dtn.wire.tcpcl import Acknowledged, Greeted, Received, State
-from overfly.model.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
-from overfly.model.contact import Contact
-from overfly.model.messages import SKEW_S
-from overfly.model.real_sizes import WAITING_BYTES, bundle_bytes
+from overfly.model.fleets.contact import Contact
+from overfly.model.messaging.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
+from overfly.model.messaging.messages import SKEW_S
+from overfly.model.messaging.real_sizes import WAITING_BYTES, bundle_bytes
 from overfly.runtime.radio.connection import Connection
 from overfly.runtime.radio.context import RadioContext, tell
 

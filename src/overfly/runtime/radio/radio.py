@@ -23,15 +23,15 @@ from overfly.dtn.wire.bundles import Codec, node_id
 from overfly.dtn.wire.errors import Untrusted, WireError
 from overfly.dtn.wire.messages import Reason
 from overfly.dtn.wire.tcpcl import Acknowledged, Greeted, Received
-from overfly.model.almanac import FIRST_VERSION
-from overfly.model.bundles import Bundle
-from overfly.model.contact import Contact
 from overfly.model.errors import OverflyError
-from overfly.model.fleet import Fleet
-from overfly.model.messages import SKEW_S
-from overfly.model.plan import Hop
+from overfly.model.fleets.almanac import FIRST_VERSION
+from overfly.model.fleets.contact import Contact
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.variation import EXACT, Variation
+from overfly.model.jobs.plan import Hop
+from overfly.model.messaging.bundles import Bundle
+from overfly.model.messaging.messages import SKEW_S
 from overfly.model.ports import Node, NodeClock
-from overfly.model.variation import EXACT, Variation
 from overfly.runtime.radio.connection import Connection
 from overfly.runtime.radio.context import RadioContext, Timeouts
 from overfly.runtime.radio.link import Link, Phase, Role

@@ -17,7 +17,7 @@ from operator import attrgetter
 from overfly.contacts.notices import COMING, COMMITTED, NOTICES, Notice
 from overfly.contacts.parcels import Block
 from overfly.contacts.plan import ContactPlan, Span
-from overfly.model.almanac import Almanac, FleetVersion
+from overfly.model.fleets.almanac import Almanac, FleetVersion
 from overfly.model.timeouts import FROZEN_WALL_S, POLL_WALL_S, ROUND_WALL_S, SAMPLE_WALL_S
 from overfly.processes.forks import fork, how_it_ended
 from overfly.processes.parallel import usable_cores

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from overfly.contacts.notices import COMING, COMMITTED, Notice
 from overfly.contacts.plan import ContactPlan
-from overfly.model.almanac import Almanac, FleetVersion
+from overfly.model.fleets.almanac import Almanac, FleetVersion
 from overfly.model.ports import Clock
 from overfly.model.timeouts import CALL_WALL_S
 from overfly.runtime.shipping.stock import Stock

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from overfly.contacts.notices import NoticeFile
 from overfly.contacts.plan import ContactPlan
 from overfly.model import codec
-from overfly.model.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.timeouts import FROZEN_WALL_S
 from overfly.runtime.same_world import describe_world
 

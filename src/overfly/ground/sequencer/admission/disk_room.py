@@ -11,10 +11,10 @@ from typing import NamedTuple
 from overfly.ground.network.membership import Membership
 from overfly.ground.sequencer.admission.limits import OverLimit
 from overfly.ground.sequencer.admission.usage import Usage
-from overfly.model.fleet import Fleet
-from overfly.model.job import Job
-from overfly.model.job_format import output_sizes_mb
-from overfly.model.real_sizes import output_bytes, product_bytes
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job import Job
+from overfly.model.jobs.job_format import output_sizes_mb
+from overfly.model.messaging.real_sizes import output_bytes, product_bytes
 
 _HUGE_BYTES = 100_000_000
 

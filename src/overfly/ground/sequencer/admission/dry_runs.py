@@ -11,7 +11,7 @@ from functools import partial
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
-from overfly.model.job import Answer, Job
+from overfly.model.jobs.job import Answer, Job
 from overfly.model.ports import Clock
 from overfly.model.timeouts import LEADER_WALL_S, SILENT_WALL_S
 

@@ -12,9 +12,9 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from overfly.ground.sequencer.admission.usage import ANTENNAS, CROSSLINKS, PROCESSORS, Usage, Use
-from overfly.model.fleet import Fleet
-from overfly.model.job import CAPTURE, Job
-from overfly.model.places import place_of
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job import CAPTURE, Job
+from overfly.model.jobs.places import place_of
 from overfly.orbits.sky import Sky
 
 FRACTION_OF_FREE = 0.25

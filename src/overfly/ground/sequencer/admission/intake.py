@@ -14,10 +14,10 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from overfly.ground.sequencer.admission.limits import PLANNED_AT_ONCE, AnalystLimits, Busy
+from overfly.ground.sequencer.booking.planner_queue import PlannerQueue
 from overfly.ground.sequencer.keeper import FleetKeeper
-from overfly.ground.sequencer.planner_queue import PlannerQueue
-from overfly.model.job import Grant
-from overfly.model.principal import Principal
+from overfly.model.calls.principal import Principal
+from overfly.model.jobs.job import Grant
 from overfly.model.timeouts import SILENT_WALL_S
 
 _HEADROOM = 1.25

@@ -15,11 +15,11 @@ from functools import partial
 
 from overfly.ground.sequencer.admission.fair_share import FairShare
 from overfly.ground.sequencer.admission.usage import Usage
-from overfly.model.fleet import Fleet
+from overfly.model.calls.principal import Principal, Quota
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.future import Future
-from overfly.model.job import Answer, Job, Limit
+from overfly.model.jobs.job import Answer, Job, Limit
 from overfly.model.ports import Clock, next_turn
-from overfly.model.principal import Principal, Quota
 from overfly.orbits.light import start_in_turns
 from overfly.orbits.sky import Sky
 

@@ -14,10 +14,10 @@ from msgspec.structs import replace
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.sequencer.admission.usage import SupposedUsage, Usage
 from overfly.ground.sequencer.live_jobs import LiveJobs
-from overfly.model.job import Job
-from overfly.model.plan import Plan, PlanChange, PlanRequest, Reservations
+from overfly.model.jobs.job import Job
+from overfly.model.jobs.plan import Plan, PlanChange, PlanRequest, Reservations
+from overfly.model.jobs.rehearsal import Rehearsed
 from overfly.model.ports import Clock
-from overfly.model.rehearsal import Rehearsed
 from overfly.model.timeouts import PATIENCE_WALL_S
 
 

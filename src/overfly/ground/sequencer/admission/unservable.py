@@ -4,10 +4,10 @@ from datetime import timedelta
 
 from overfly.imaging.extent import MAX_EMPTY_PIXELS_OF_A_JOB, empty_pixels
 from overfly.imaging.grid import MAX_EMPTY_PIXELS
-from overfly.model.fleet import Fleet
-from overfly.model.job import Job
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job import Job
+from overfly.model.jobs.refusals import LateBaseline, Refusal, TooManyEmptyPixels, WouldBeCoarser
 from overfly.model.ports import Clock, next_turn
-from overfly.model.refusals import LateBaseline, Refusal, TooManyEmptyPixels, WouldBeCoarser
 
 _STEPS_PER_TURN = 64
 """The site's other work runs after so many steps are counted, each of which may have hundreds of tiles behind it."""

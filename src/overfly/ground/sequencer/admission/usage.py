@@ -10,11 +10,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from overfly.model.fleet import Fleet
-from overfly.model.job import Job, JobRecord
-from overfly.model.job_format import peak_data_mb
-from overfly.model.plan import Plan
-from overfly.model.real_sizes import output_bytes, product_bytes
+from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job import Job, JobRecord
+from overfly.model.jobs.job_format import peak_data_mb
+from overfly.model.jobs.plan import Plan
+from overfly.model.messaging.real_sizes import output_bytes, product_bytes
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import TRANSMITTER
 from overfly.resources.ledger import Ledger

@@ -1,0 +1,70 @@
+"""Serves the API calls about one job: submit, status, product, cancel, dry run and history."""
+
+from fastapi import APIRouter, Request, Response
+
+from overfly.aio.bridge import awaited
+from overfly.api.guards.access import holder_of
+from overfly.api.guards.tries import GRANT, try_of
+from overfly.api.guards.waiting import waiting_for
+from overfly.api.products.downloads import send_product
+from overfly.api.replies import json_body, key_in, respond
+from overfly.ground.service.jobs import JobService
+from overfly.model import codec
+from overfly.model.errors import Unavailable
+from overfly.model.future import spawn
+
+
+def job_routes(service: JobService) -> APIRouter:
+    routes = APIRouter(tags=["jobs"])
+
+    @routes.post("/v1/jobs")
+    async def submit(request: Request) -> Response:
+        """Submit a job. Sending the same job again is safe. With each try, the header `Overfly-Waited` may give the
+        seconds since the first.
+        """
+        job, who = await json_body(request), holder_of(request)
+        this_try = try_of(request)
+        response = respond(answer := await awaited(service.submit(job, who, waiting_for(request), this_try)))
+        if answer.grant and this_try.has_credit:
+            response.headers[GRANT] = codec.encode(answer.grant).hex()
+        return response
+
+    @routes.post("/v1/quotes")
+    async def dry_run(request: Request) -> Response:
+        """Ask whether a job fits, and when its product would arrive. Nothing is reserved."""
+        job, rehearsed = await json_body(request), request.scope.get("rehearsed")
+        return respond(await awaited(service.quote(job, holder_of(request), rehearsed=rehearsed)))
+
+    @routes.get("/v1/jobs/{key}")
+    async def status(request: Request, key: str) -> Response:
+        """Get a job's record. Its status never moves backward, whichever site is asked."""
+        return respond(await awaited(service.status(key_in(key), holder_of(request))))
+
+    @routes.get("/v1/jobs/{key}/product")
+    async def product(request: Request, key: str) -> Response:
+        """Get the product of a delivered job, or one `Range` of it."""
+        answer = await awaited(service.product(key_in(key), holder_of(request)))
+        if answer.code != 200 or (record := answer.record) is None or (delivery := record.delivery) is None:
+            return respond(answer)
+        try:
+            return await send_product(
+                lambda i: awaited(spawn(service.part(record, i))), delivery, request.headers
+            )
+        except Unavailable:
+            return respond(await awaited(spawn(service.why_no_product(record))))
+
+    @routes.get("/v1/jobs/{key}/history")
+    async def history(request: Request, key: str, or_captures: bool = False) -> Response:
+        """Get a job's history: the job as submitted, its latest plan, when each step ended, and why the plan
+        changed. A job that has expired answers 410, or with `or_captures` only where and when it captured.
+        """
+        return respond(
+            await awaited(service.history(key_in(key), holder_of(request), or_captures=or_captures))
+        )
+
+    @routes.delete("/v1/jobs/{key}")
+    async def cancel(request: Request, key: str) -> Response:
+        """Cancel a job that has not ended."""
+        return respond(await awaited(service.cancel(key_in(key), holder_of(request), waiting_for(request))))
+
+    return routes

@@ -1,0 +1,1 @@
+"""Serves the health checks, the metrics and the report on latency."""

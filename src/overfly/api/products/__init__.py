@@ -1,0 +1,1 @@
+"""Serves products, their links and their expiry."""

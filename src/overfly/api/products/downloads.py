@@ -1,0 +1,86 @@
+"""Sends a product over HTTP, whole or one range of it (RFC 9110, section 14). It is streamed part by part.
+
+A product never changes, so its checksum is its ETag and a download can be resumed at any site.
+"""
+
+import asyncio
+import re
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+
+from fastapi import Response
+from fastapi.responses import StreamingResponse
+from starlette.exceptions import HTTPException
+from starlette.types import Send
+
+from overfly.model.errors import Unavailable
+from overfly.model.jobs.job import Delivery, Parts
+from overfly.model.jobs.job_format import product_type
+
+_ONE_RANGE = re.compile(r"bytes=(\d{0,18})-(\d{0,18})", re.ASCII | re.IGNORECASE)
+_CHUNK_BYTES = 1 << 20
+
+ReadPart = Callable[[int], Awaitable[bytes | None]]
+
+
+class _Stream(StreamingResponse):
+    async def stream_response(self, send: Send) -> None:
+        try:
+            await super().stream_response(send)
+        except Unavailable:
+            return  # The server then hangs up, and the client sees that the body is short.
+
+
+async def send_product(read: ReadPart, delivery: Delivery, asked: Mapping[str, str]) -> Response:
+    """Send a product. Raises `Unavailable` if its first part, or the first that is asked for, cannot be read."""
+
+    async def part(index: int) -> bytes:
+        if (data := await read(index)) is None:
+            raise Unavailable
+        return data
+
+    only = None if delivery.parts else await part(0)  # The record does not have a small product's size.
+    parts = delivery.parts or Parts(1, len(only or b""))
+    span, code, headers = _choose(parts.size_bytes, delivery, asked)
+
+    async def chunks(span: range) -> AsyncIterator[bytes]:
+        for index in range(parts.count):
+            start, stop = parts.start_byte(index), parts.start_byte(index + 1)
+            if max(start, span.start) < (end := min(stop, span.stop)):
+                data, end = only or await part(index), end - start
+                for offset in range(max(0, span.start - start), end, _CHUNK_BYTES):
+                    yield data[offset : min(offset + _CHUNK_BYTES, end)]
+                    await asyncio.sleep(0)  # A fast client must not have the loop to itself.
+
+    async def all_of(first: bytes, rest: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
+        yield first
+        async for chunk in rest:
+            yield chunk
+
+    body = chunks(span)
+    first = await anext(body, b"")
+    media_type = product_type(await anext(chunks(range(1))) if span.start else first)
+    return _Stream(all_of(first, body), code, headers | {"Content-Length": str(len(span))}, media_type)
+
+
+def _choose(
+    size_bytes: int, delivery: Delivery, asked: Mapping[str, str]
+) -> tuple[range, int, dict[str, str]]:
+    """Apply the `Range` header in `asked`, and return the byte range to send, the status code and the headers.
+
+    A `Range` that is not understood is ignored, and the whole product is sent.
+    """
+    tag = f'"{delivery.sha256}"'
+    headers = {"Accept-Ranges": "bytes", "ETag": tag}
+    found = _ONE_RANGE.fullmatch(asked.get("range", ""))
+    first, last = found.groups() if found and asked.get("if-range", tag) == tag else ("", "")
+    if not (first or last) or (first and last and int(last) < int(first)):
+        return range(size_bytes), 200, headers
+    if first:
+        span = range(int(first), min(int(last) + 1, size_bytes) if last else size_bytes)
+    else:
+        span = range(max(0, size_bytes - int(last)), size_bytes)
+    if not span:
+        raise HTTPException(
+            416, f"the product has {size_bytes} bytes", {"Content-Range": f"bytes */{size_bytes}"}
+        )
+    return span, 206, headers | {"Content-Range": f"bytes {span.start}-{span.stop - 1}/{size_bytes}"}

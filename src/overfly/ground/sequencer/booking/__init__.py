@@ -1,0 +1,1 @@
+"""Has plans made, and commits them to the ledger."""

@@ -1,0 +1,1 @@
+"""Commits new versions of the fleet, and brings them to every node."""

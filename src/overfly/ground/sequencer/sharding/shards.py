@@ -1,0 +1,166 @@
+"""Says which shard owns a key, and keeps a shard running for every key.
+
+A key falls into one of the *key slots* by a hash that never changes. Each slot has one owner, and an *epoch* that
+rises whenever it gets another. A shard can act only through its stream, and the sequencer takes a message only if it is
+of the present term and epoch. So no job has two controllers that can both act, whatever a lost shard believes.
+"""
+
+import math
+from collections.abc import Callable, Iterable, Iterator
+from itertools import count
+from typing import TypeVar
+
+from overfly.ground.key_slots import shard_of
+from overfly.ground.stream.admission import Undecided
+from overfly.ground.stream.link import Handlers, Link
+from overfly.ground.term import Term
+from overfly.model.codec import Message
+from overfly.model.ports import Seat, ShardLoss, SiteHost
+from overfly.model.timeouts import HUNG_WALL_S, SILENT_WALL_S
+
+_Item = TypeVar("_Item")
+
+
+class ShardLink(Link):
+    """The sequencer's end of the stream to one shard, for one epoch."""
+
+    def __init__(
+        self, host: SiteHost, term: Term, shards: "Shards", number: int, epoch: int, seat: Seat
+    ) -> None:
+        super().__init__(term, self._pass_on, shards)
+        self.number, self.epoch, self.seat = number, epoch, seat
+        self._host, self._shards = host, shards
+        self.started_s = self.heard_s = host.now()
+        self.undecided_s = math.inf
+        """When its earliest submission began whose client may still be trying, as of the last heartbeat."""
+        self.stood_s = 0.0
+        """How much time its clock of repeats has lost: see `network/repeat_clock.py`."""
+        self._tries, self._most_tries = 0, math.inf
+        """How many tries at submitting a job have come since then, and how many of them it may be given."""
+        self.taken_s = -math.inf
+        """It has taken in all that was sent to it before this time."""
+        self.is_briefed = False
+        """Whether it has been told all that is known of the fleet, and so must hear of every change."""
+        self._silent_wall_s = 0.0
+        self._held_back: list[Message] | None = None
+        self.process = host.shards.summon(
+            seat, shards.term, self.receive, lambda how: shards.on_loss(self, how)
+        )
+
+    def for_log(self) -> dict[str, object]:
+        return {"shard": self.number, "epoch": self.epoch, "site": self.seat.site}
+
+    def is_stuck_after(self, wall_s: float) -> bool:
+        self._silent_wall_s += wall_s
+        return super().is_stuck_after(wall_s) or self._silent_wall_s > HUNG_WALL_S
+
+    def receive(self, message: Message) -> None:
+        self._silent_wall_s = 0
+        if isinstance(message, Undecided):
+            is_behind = message.behind_s > SILENT_WALL_S * self._host.speed
+            self.taken_s = self._host.now() - message.behind_s
+            if self._tries > self._most_tries:
+                self._shards.on_lost_tries(self)
+            self._tries, self._most_tries = 0, 0 if is_behind else self._most_tries + 1
+            self.undecided_s, self.stood_s, self.heard_s = message.since_s, message.stood_s, self._host.now()
+        else:
+            super().receive(message)
+
+    def takes_try(self) -> bool:
+        """Count a try at submitting a job, and return whether to pass it on. Otherwise it is lost, and comes again.
+
+        Clients try until they are answered in time, and would so keep a shard behind for good. So one that is behind
+        gets no tries, and then one more with each heartbeat that it answers.
+        """
+        self._tries += 1
+        return self._tries <= self._most_tries
+
+    def brief(self, so_far: Iterable[Message]) -> None:
+        """Send `so_far`. Until `open`, the shard then gets only what is sent to its `process` directly."""
+        self.is_briefed, self._held_back = True, []
+        for message in so_far:
+            self.process.send(message)
+
+    def open(self) -> None:
+        """Send what has been held back."""
+        for message in self._held_back or ():  # It may grow meanwhile.
+            self.process.send(message)
+        self._held_back = None
+
+    def close(self) -> None:
+        self.process.end()
+        super().close()
+
+    def leave(self) -> None:
+        """Close the stream, and leave the shard running for the next sequencer."""
+        self.process.leave()
+        super().close()
+
+    def _pass_on(self, message: Message) -> None:
+        if self._held_back is None:
+            self.process.send(message)
+        else:
+            self._held_back.append(message)
+
+
+class Shards(Handlers):
+    """The owners of all slots. A handler takes its kind of message from any of them."""
+
+    def __init__(self, host: SiteHost, term: int, wanted: int) -> None:
+        super().__init__()
+        self._host, self.term, self.wanted = host, term, wanted
+        self.are_spread = wanted > 1
+        """Whether the shards run at several sites, and outlive the term: see `seats.py`."""
+        self._owners: dict[int, ShardLink] = {}
+        self._epochs = count(1)
+        self.on_loss: Callable[[ShardLink, ShardLoss], None] = lambda owner, how: None
+        self.on_lost_tries: Callable[[ShardLink], None] = lambda owner: None
+
+    def __iter__(self) -> Iterator[ShardLink]:
+        return iter([self._owners[number] for number in sorted(self._owners)])
+
+    def start(self, number: int, term: Term, site: str) -> ShardLink:
+        """Give the slots of this number to a new shard at `site`, in a new epoch."""
+        seat = Seat(site, self.term, next(self._epochs))
+        owner = self._owners[number] = ShardLink(self._host, term, self, number, seat.epoch, seat)
+        return owner
+
+    def resume(self, number: int, term: Term, seat: Seat) -> ShardLink:
+        """Leave the slots of this number with the shard that had them in the term before, in a new epoch."""
+        owner = self._owners[number] = ShardLink(self._host, term, self, number, next(self._epochs), seat)
+        return owner
+
+    def of(self, key: str) -> ShardLink:
+        """Return a key's owner. As a request about that key arrives, this is the shard that has sent it."""
+        return self._owners[shard_of(key, self.wanted)]
+
+    def divide(self, items: Iterable[_Item], key_of: Callable[[_Item], str]) -> dict[ShardLink, list[_Item]]:
+        """Return `items` by the owners of their keys."""
+        shares: dict[ShardLink, list[_Item]] = {}
+        for item in items:
+            shares.setdefault(self.of(key_of(item)), []).append(item)
+        return shares
+
+    def send_all(self, message: Message) -> None:
+        for owner in self:
+            if owner.is_briefed:
+                owner.send(message)
+
+    def close(self) -> None:
+        for owner in self:
+            if owner.is_open:
+                (owner.leave if self.are_spread else owner.close)()
+
+    @property
+    def undecided_s(self) -> float:
+        return min((owner.undecided_s for owner in self), default=math.inf)
+
+    @property
+    def taken_s(self) -> float:
+        """Until when the shards that may outlive this term have taken in all that was sent to them."""
+        return min(owner.taken_s for owner in self) if self.are_spread else math.inf
+
+    @property
+    def started_s(self) -> float:
+        """When the youngest shard started."""
+        return max(owner.started_s for owner in self)

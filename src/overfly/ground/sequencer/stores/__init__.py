@@ -1,0 +1,1 @@
+"""Keeps the bookings of the satellites' stores true."""

@@ -1,0 +1,1 @@
+"""Takes in what the nodes report of themselves, and acts on it."""

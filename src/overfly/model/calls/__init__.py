@@ -1,0 +1,1 @@
+"""What clients and the API exchange: callers, batches, lists, links and backups."""

@@ -1,0 +1,1 @@
+"""The fleet: its nodes and hardware, its files, and its versions."""

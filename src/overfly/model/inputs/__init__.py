@@ -1,0 +1,1 @@
+"""Reads users' text, fields and times, and keeps commands off their files."""

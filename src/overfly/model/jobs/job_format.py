@@ -1,0 +1,438 @@
+"""Parses and writes a job's JSON form, and computes the sizes and durations of its steps.
+
+Only a job's form is judged here. Whether the fleet can do it is for the planner to say, so the limits here are far
+beyond what any fleet could serve. They only keep absurd input away from the planner.
+"""
+
+import hashlib
+import math
+from collections import Counter
+from collections.abc import Callable, Mapping, Sequence
+from datetime import UTC, datetime
+from itertools import accumulate
+from typing import Annotated, Literal
+from urllib.parse import quote
+
+import msgspec
+from msgspec import Meta, Struct
+
+from overfly.model.errors import InputError
+from overfly.model.fleets.fleet import BUILT_IN_OPS, FULL_LIGHT_DEG, Fleet
+from overfly.model.inputs.fields import (
+    MAX_NAME_CHARS,
+    Latitude,
+    Longitude,
+    Table,
+    ZonedTime,
+    convert,
+    is_name,
+    shown,
+    suggestion,
+)
+from overfly.model.jobs.job import (
+    CAPTURE,
+    CLOUD_MASK,
+    DOWNLINK,
+    IfCloudy,
+    Job,
+    PastTime,
+    Ring,
+    Start,
+    Step,
+    beside,
+)
+from overfly.model.messaging.real_sizes import check_growth
+
+MAX_STEPS = 500
+MAX_SIZE_MB = 1e12
+_MIN_SIZE_MB = 1e-12
+MAX_DEADLINE_S = 366 * 86_400
+MAX_NOT_BEFORE_S = 30 * 86_400
+DEFAULT_DEADLINE_S = 10_800.0
+DAYLIGHT_DEG = 10.0
+"""How high the Sun must be at the captures of an order that does not say."""
+MAX_VALUES = 20_000
+"""The most JSON values in a request body. The cost of validation depends more on this count than on the size."""
+MAX_OUTLINE_POSITIONS = 1024
+"""The most positions in a capture's outline, which goes up to the satellite with each command."""
+MIN_OUTLINE_DEG, OUTLINE_REACH_DEG = 0.00015, 0.1
+"""The least width and height of an outline, and how far it may lie from its tile's centre, in degrees of latitude."""
+GEOTIFF, GEOJSON = "image/tiff", "application/geo+json"
+_RINGS = "a list of rings, each a list of three or more positions: [longitude, latitude]"
+_NAME = f"printable text of 1 to {MAX_NAME_CHARS} characters"
+_Name = Annotated[str, Meta(description=_NAME)]
+_WINDOW = 'two times with their zones, such as ["2027-01-04T09:00:00Z", "2027-01-04T12:00:00Z"]'
+_STEP_COUNT = Meta(min_length=1, max_length=MAX_STEPS)
+
+
+class _JobJson(Table, frozen=True):
+    key: _Name
+    """The job's name, of 1 to 256 printable characters. The same job under the same key is one job."""
+    steps: Annotated[tuple[object, ...], _STEP_COUNT, Meta(description="a list of one or more steps")]
+    """In any order. They form a graph without cycles, with one `downlink` as its only sink."""
+    priority: Literal["routine", "urgent"] = "routine"
+    """An urgent job may move the steps of routine jobs, but never makes an admitted job late."""
+    deadline_s: Annotated[float, Meta(gt=0, le=MAX_DEADLINE_S)] = DEFAULT_DEADLINE_S
+    """The time from the job's start to its delivery.
+
+    With eight hours or more, a routine job leaves the next overflights of a crowded place to others.
+    """
+    not_before_s: Annotated[float, Meta(ge=0, le=MAX_NOT_BEFORE_S)] = 0.0
+    """The job starts this long after its first submission. Nothing is captured before that."""
+    start: Start = "now"
+    """With `when_possible`, the start is put off until a capture has its daylight and its `window`.
+
+    With under two hours of daylight left, that is the next morning.
+    """
+    if_cloudy: IfCloudy = "fail"
+    """What happens when a tile has been too cloudy, and cannot be captured again in time."""
+
+    def __post_init__(self) -> None:
+        if not is_name(self.key):
+            raise ValueError(f"`key` must be {_NAME}, not {shown(self.key)}")
+
+
+class _StepJson(Struct, frozen=True):
+    """The fields that every step has. Its `op` decides whether it is a `_CaptureJson` or an `_OperationJson`."""
+
+    id: _Name
+    op: str
+
+    def __post_init__(self) -> None:
+        if not is_name(self.id):
+            raise ValueError(f"`id` must be {_NAME}, not {shown(self.id)}")
+
+
+class _CaptureJson(Table, frozen=True):
+    """A capture. Each field is passed on to the `Step` field of the same name."""
+
+    id: str
+    op: str
+    """This is `capture`."""
+    lat: Latitude
+    lon: Longitude
+    size_mb: Annotated[float, Meta(gt=0, le=MAX_SIZE_MB)]
+    """The size of the raw capture: of the whole tile, or of the box around its `outline`."""
+    min_sun_elevation_deg: Annotated[float, Meta(ge=-90, le=90)] | None = None
+    """How high the Sun must be. Without this, the capture may be taken by night."""
+    window: Annotated[tuple[str, str], Meta(description=_WINDOW)] | None = None
+    """Two times with their zones, between which the capture begins and ends."""
+    max_off_nadir_deg: Annotated[float, Meta(ge=0.1, le=90)] | None = None
+    """The steepest view, if that is less than the camera's."""
+    max_cloud_percent: Annotated[float, Meta(ge=0, le=100)] | None = None
+    """A capture with more cloud is taken again. Its only reader must be a `cloud_mask` with no other input."""
+    outline: Annotated[tuple[Ring, ...], Meta(description=_RINGS)] = ()
+    """The part of the tile that is wanted, as rings of `[lon, lat]` with 256 positions at most.
+
+    A ring within another is a hole.
+    """
+    baseline_s: PastTime | None = None
+    """The mission time, which may be negative, with which `change` compares this capture."""
+    before_baseline: bool = False
+    """Whether `change` goes back from `baseline_s` by a month or a scene, as it otherwise does from the capture."""
+    inputs: Annotated[tuple[object, ...], Meta(description="left out")] = ()
+    """A capture has none."""
+
+    def __post_init__(self) -> None:
+        if self.inputs:
+            raise ValueError("a capture takes no `inputs`; remove them")
+        if self.outline:
+            self._check_outline()
+
+    def _check_outline(self) -> None:
+        lons, lats = zip(*((beside(x, self.lon), y) for ring in self.outline for x, y in ring), strict=True)
+        if len(lats) > MAX_OUTLINE_POSITIONS:
+            raise ValueError(f"`outline` has {len(lats)} positions; simplify it to {MAX_OUTLINE_POSITIONS}")
+        narrowing = max(math.cos(math.radians(self.lat)), 0.05)
+        for values, centre, scale in ((lons, self.lon, narrowing), (lats, self.lat, 1)):
+            if max(max(values) - centre, centre - min(values)) * scale > OUTLINE_REACH_DEG:
+                raise ValueError(
+                    "`outline` reaches beyond the tile, which is 20 km across and centred on `lat` and `lon`; "
+                    "cut it to fit, and give each position as [longitude, latitude]"
+                )
+            if max(values) - min(values) < MIN_OUTLINE_DEG:
+                raise ValueError(
+                    f"`outline` must span at least {MIN_OUTLINE_DEG:.5f} degrees each way; widen it"
+                )
+
+
+class _OperationJson(Table, frozen=True):
+    """A processing step or the downlink."""
+
+    id: str
+    op: str
+    """An operation from the fleet's `[op]` table, or `downlink`, whose one input is the product."""
+    inputs: Annotated[
+        tuple[str, ...], _STEP_COUNT, Meta(description="a list of one or more step ids in quotes")
+    ]
+    """The ids of the steps that it reads. Later ones lie on top in a mosaic, and are the later state in a change."""
+
+    def __post_init__(self) -> None:
+        if len(set(self.inputs)) < len(self.inputs):
+            source, _ = Counter(self.inputs).most_common(1)[0]
+            raise ValueError(f"`inputs` repeats {shown(source)}; name it once")
+        if self.op == DOWNLINK and len(self.inputs) != 1:
+            raise ValueError("`inputs` of a downlink must name one step, the product; join the others first")
+
+
+def parse_job(raw: object, fleet: Fleet) -> Job:
+    """Validate the decoded JSON `raw` and return it as a `Job`. Raise `InputError` if anything in it is invalid."""
+    job = _parse_form(raw, fleet)
+    _check_inputs(job.steps, fleet)
+    if fleet.has_plug_ins:
+        check_growth(job.steps, output_sizes_mb(job, fleet), fleet)
+    for step in job.steps:
+        if step.max_cloud_percent is not None:
+            _check_cloud_limit(job, step, fleet)
+    return job
+
+
+def job_for_any_fleet(raw: object) -> Job | None:
+    """Return `raw` as a `Job`, or None if its form is invalid whatever operations and imagery a fleet has."""
+    try:
+        return _parse_form(raw, None)
+    except InputError:
+        return None
+
+
+def _parse_form(raw: object, fleet: Fleet | None) -> Job:
+    job = convert(raw, _JobJson, "job")
+    steps: dict[str, Step] = {}
+    for position, raw_step in enumerate(job.steps):
+        step = _parse_step(raw_step, f"steps[{position}]", fleet)
+        if steps.setdefault(step.id, step) is not step:
+            raise InputError(f"steps[{position}]: `id` {step.id!r} is repeated; give each step its own")
+    return Job(
+        job.key, _in_order(steps), job.priority, job.deadline_s, job.not_before_s, job.start, job.if_cloudy
+    )
+
+
+def key_of(raw: object) -> str | None:
+    """Return the job key in the decoded JSON `raw`, or None if it has no valid key. Other fields are not checked."""
+    key = raw.get("key") if isinstance(raw, dict) else None
+    return key if is_name(key) else None
+
+
+def job_to_json(job: Job) -> dict[str, object]:
+    """Return the job's JSON form. The newer fields are left out at their defaults, so that old fingerprints hold."""
+    return {
+        "key": job.key,
+        "priority": job.priority,
+        "deadline_s": float(job.deadline_s),
+        "not_before_s": float(job.not_before_s),
+        **({} if job.start == "now" else {"start": job.start}),
+        **({} if job.if_cloudy == "fail" else {"if_cloudy": job.if_cloudy}),
+        "steps": [_step_to_json(step) for step in job.steps],
+    }
+
+
+def fingerprint(job: Job) -> str:
+    """Return a hash that is equal for two submissions of the same job, in whatever order they list its steps.
+
+    The order of a step's inputs does count, since an operation such as change detection depends on it. Of a job that
+    was ordered for dates, those count in place of the times that were worked out from them.
+    """
+    steps = tuple(sorted(job.steps, key=lambda step: step.id))
+    form = job_to_json(msgspec.structs.replace(job, steps=steps))
+    if job.dates_s:
+        form |= {"not_before_s": None, "deadline_s": None, "dates_s": list(map(float, job.dates_s))}
+    return hashlib.sha256(msgspec.json.encode(form)).hexdigest()[:32]
+
+
+def limited_mb(size_mb: float) -> float:
+    """Return an output's size, kept finite and above zero however many steps have shrunk or grown the data."""
+    return min(max(size_mb, _MIN_SIZE_MB), MAX_SIZE_MB)
+
+
+def output_sizes_mb(
+    job: Job,
+    fleet: Fleet,
+    factor: Callable[[str, str], float] | None = None,
+    known_mb: Mapping[str, float] | None = None,
+) -> dict[str, float]:
+    """Return the modelled size of every step's output. The downlink has none.
+
+    `factor` takes a job's key and a step, and says how many times its figure that processing step really yields.
+    `known_mb` has the sizes that need no model.
+    """
+    sizes_mb: dict[str, float] = {}
+    for step in job.steps:
+        if step.op != DOWNLINK:
+            is_capture = step.op == CAPTURE
+            size_mb = (
+                step.size_mb if is_capture else _input_mb(step, sizes_mb) * fleet.ops[step.op].output_ratio
+            )
+            if factor and not is_capture:
+                size_mb *= factor(job.key, step.id)
+            sizes_mb[step.id] = limited_mb(known_mb.get(step.id, size_mb) if known_mb else size_mb)
+    return sizes_mb
+
+
+def peak_data_mb(job: Job, fleet: Fleet) -> float:
+    """Return the most data that the job has at any one stage, counting one copy of each output.
+
+    The captures are the first stage, and every other step is one stage after its latest input. An output counts from
+    its own stage until that of its last reader. So the peak is the size of the captures unless the job's data grows,
+    as it does where several steps read one output, or where an operation yields more than it reads.
+    """
+    stages: dict[str, int] = {}
+    for step in job.steps:
+        stages[step.id] = max((stages[source] + 1 for source in step.inputs), default=0)
+    growth_mb = [0.0] * len(job.steps)
+    for step_id, size_mb in output_sizes_mb(job, fleet).items():
+        growth_mb[stages[step_id]] += size_mb
+        growth_mb[max(stages[reader] for reader in job.readers[step_id])] -= size_mb
+    return max(accumulate(growth_mb))
+
+
+def duration_s(step: Step, sizes_mb: Mapping[str, float], fleet: Fleet) -> float:
+    """Return how long the step occupies a camera or a processor. The downlink uses neither."""
+    if step.op == CAPTURE:
+        return fleet.satellite.capture_s
+    if step.op == DOWNLINK:
+        return 0.0
+    return _input_mb(step, sizes_mb) / fleet.ops[step.op].mb_per_s
+
+
+def _input_mb(step: Step, sizes_mb: Mapping[str, float]) -> float:
+    return sum(sizes_mb[source] for source in step.inputs)
+
+
+def _parse_step(raw: object, place: str, fleet: Fleet | None) -> Step:
+    step = convert(raw, _StepJson, place)
+    place = f"step {step.id!r}"
+    if fleet is not None and step.op not in (ops := (CAPTURE, *fleet.ops, DOWNLINK)):
+        raise InputError(f"{place}: `op` {shown(step.op)} is unknown; {suggestion(step.op, ops)}")
+    kind: type[Table] = _CaptureJson if step.op == CAPTURE else _OperationJson
+    fields = msgspec.structs.asdict(convert(raw, kind, place))
+    if window := fields.get("window"):
+        fields["window"] = _parse_window(window, place)
+    return Step(**fields)
+
+
+def _parse_window(raw: tuple[str, str], place: str) -> tuple[datetime, datetime]:
+    try:
+        opens, closes = (msgspec.convert(time, ZonedTime).astimezone(UTC) for time in raw)
+    except (ValueError, OverflowError):
+        raise InputError(f"{place}: `window` must be {_WINDOW}, not {shown(list(raw))}") from None
+    if opens >= closes:
+        raise InputError(f"{place}: `window` must end after it begins; give the earlier time first")
+    return opens, closes
+
+
+def _check_cloud_limit(job: Job, capture: Step, fleet: Fleet) -> None:
+    """Raise `InputError` unless the mask can judge `capture` before any other step uses it."""
+    place, readers = f"step {capture.id!r}", [job.step[name] for name in job.readers[capture.id]]
+    if [(step.op, step.inputs) for step in readers] != [(CLOUD_MASK, (capture.id,))]:
+        raise InputError(
+            f"{place}: `max_cloud_percent` needs one {CLOUD_MASK} step that reads only this capture, and no other step "
+            "may read the capture; add that step, and let the others read its output"
+        )
+    sun_deg = capture.min_sun_elevation_deg
+    if fleet.weather and fleet.weather.dark and (sun_deg is None or sun_deg < FULL_LIGHT_DEG):
+        raise InputError(
+            f"{place}: the mask finds no cloud in the dark; with `max_cloud_percent`, give a "
+            f"`min_sun_elevation_deg` of {FULL_LIGHT_DEG} or more"
+        )
+
+
+def _in_order(steps: Mapping[str, Step]) -> tuple[Step, ...]:
+    """Return the steps with each one after its inputs, or raise `InputError` if they do not form a valid graph.
+
+    The order is depth first from the downlink, so it does not depend on how the steps were listed.
+    """
+    downlinks = [step for step in steps.values() if step.op == DOWNLINK]
+    if len(downlinks) != 1:
+        raise InputError(f"job: `steps` has {len(downlinks)} downlinks; end it with exactly one")
+    ordered: dict[str, Step] = {}
+    path = {downlinks[0].id: iter(downlinks[0].inputs)}
+    while path:
+        reader = next(reversed(path))
+        source = next(path[reader], None)
+        if source is None:
+            path.popitem()
+            ordered[reader] = steps[reader]
+        elif source not in steps:
+            hint = suggestion(source, steps)
+            raise InputError(f"step {reader!r}: `inputs` names {shown(source)}, which is no step; {hint}")
+        elif source in path:
+            raise InputError(f"step {reader!r}: `inputs` names {source!r}, which makes a cycle; break it")
+        elif source not in ordered:
+            path[source] = iter(steps[source].inputs)
+    for step_id in steps:
+        if step_id not in ordered:
+            raise InputError(
+                f"step {step_id!r}: does not lead to the downlink; "
+                "add it to the `inputs` of a step that does, or remove it"
+            )
+    return tuple(ordered.values())
+
+
+def _check_inputs(steps: Sequence[Step], fleet: Fleet) -> None:
+    """Raise `InputError` if a built-in operation would get an input that it cannot read, or nothing to compare with."""
+    yields = dict.fromkeys((step.id for step in steps), "raster")
+    for step in steps:
+        if step.op in BUILT_IN_OPS:
+            kinds = {yields[source] for source in step.inputs}
+            if kinds != {"raster"} and (step.op, kinds) != ("mosaic", {"detections"}):
+                raise InputError(
+                    f"step {step.id!r}: {step.op} cannot read {' and '.join(sorted(kinds))}; built-in operations "
+                    "take rasters, and mosaic also joins detections, so move this step before the plug-in"
+                )
+            yields[step.id] = kinds.pop()
+        elif step.op in fleet.ops:
+            yields[step.id] = fleet.ops[step.op].yields
+        if step.op == "change" and len(fleet.scenes) == 1:
+            raise InputError(
+                f"step {step.id!r}: the fleet's `imagery` is one scene, so change has nothing to compare it with; "
+                "name a folder of dated scenes in the fleet file"
+            )
+
+
+def _step_to_json(step: Step) -> dict[str, object]:
+    if step.op != CAPTURE:
+        return {"id": step.id, "op": step.op, "inputs": list(step.inputs)}
+    names = (
+        "lat",
+        "lon",
+        "size_mb",
+        "min_sun_elevation_deg",
+        "max_off_nadir_deg",
+        "max_cloud_percent",
+        "baseline_s",
+    )
+    numbers = {name: float(value) for name in names if (value := getattr(step, name)) is not None}
+    window = {"window": [time.isoformat() for time in step.window]} if step.window else {}
+    rings = [[[lon + 0.0, lat + 0.0] for lon, lat in ring] for ring in step.outline]
+    given = {
+        name: value
+        for name, value in (("outline", rings), ("before_baseline", step.before_baseline))
+        if value
+    }
+    return {"id": step.id, "op": step.op, **numbers, **window, **given}
+
+
+def planned_type(job: Job, fleet: Fleet) -> str | None:
+    """Return the media type that a job's product has. A built-in operation yields what it reads.
+
+    It is None if the product is that of a plug-in which the fleet has not had since a restore.
+    """
+    step = job.step[job.product]
+    while step.op in BUILT_IN_OPS:
+        step = job.step[step.inputs[0]]
+    if step.op != CAPTURE and step.op not in fleet.ops:
+        return None
+    return GEOJSON if step.op in fleet.ops and fleet.ops[step.op].yields == "detections" else GEOTIFF
+
+
+def product_type(product: bytes) -> str:
+    """Return the media type of a product, from its first byte."""
+    return GEOJSON if product.startswith(b"{") else GEOTIFF
+
+
+def product_file(key: str, media_type: str = GEOTIFF) -> str:
+    """Return the file name for the product of job `key`. The key is escaped, so it cannot name another folder."""
+    name = quote(key, safe="")
+    if len(name) > 200:
+        name = f"{name[:160]}-{hashlib.sha256(key.encode()).hexdigest()[:16]}"
+    return name + (".geojson" if media_type == GEOJSON else ".tif")

@@ -1,0 +1,1 @@
+"""What crosses a contact, and the checks and limits that hold for it."""

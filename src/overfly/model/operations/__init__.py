@@ -1,0 +1,1 @@
+"""What operators announce, and what they are shown of a running fleet."""

@@ -67,7 +67,7 @@ def main() -> None:
     backstage = Backstage.inherited()
     counters = Counters(backstage)
     counters.install()
-    ports.Radio = lambda fleet, name, *_: SkyRadio(backstage, counters, name)
+    ports.Radio = lambda fleet, world, name, *_: SkyRadio(backstage, counters, name)
     fork_server.keep_tables = lambda *_: signal.pause()  # They are all made, and the next run needs them too.
     wire.call_patiently()
     _ask_few_stations()

@@ -195,3 +195,11 @@ def test_a_suggestion_compares_only_a_few_short_names(monkeypatch: pytest.Monkey
     monkeypatch.setattr(difflib.SequenceMatcher, "ratio", lambda self: compared.append(self.a) or 0.0)
     suggestion("a" * length, [f"{'aab' * (length // 3)}{number}" for number in range(500)])
     assert sum(map(len, compared)) < 1000
+
+
+def test_asking_for_previews_is_written_out_and_leaves_the_fingerprint_as_it_was() -> None:
+    plain, asking = (parse_job(diamond(**terms), FLEET) for terms in ({}, {"preview": True}))
+    assert asking.preview and parse_job(job_to_json(asking), FLEET) == asking
+    assert "preview" not in job_to_json(plain) and fingerprint(asking) == fingerprint(plain)
+    with pytest.raises(InputError, match="`preview`"):
+        parse_job(diamond(preview="yes"), FLEET)

@@ -75,6 +75,8 @@ class Terms(Extensible, frozen=True, kw_only=True):
     """The mission time with which a `change` compares. A standing order without one gets it at its first period."""
     before_baseline: bool = False
     """Whether a `change` goes back from `baseline_s` by a month or a scene, as it otherwise does from its capture."""
+    preview: bool = True
+    """Whether a small picture of each capture comes down at once."""
 
     def since(self, histories: Sequence[JobHistory]) -> "Terms":
         """Return these terms for a `change` whose baseline is the first capture of some delivered jobs."""
@@ -134,9 +136,8 @@ def job_over(tiles: Iterable["Tile"], recipe: str, terms: Terms) -> Job:
         steps.append(Step(op, op, tuple(ends)))
         ends = [op]
     key = new_key(recipe) if terms.key is None else terms.key
-    return Job(
-        key, tuple(steps), terms.priority, terms.deadline_s, terms.not_before_s, terms.start, terms.if_cloudy
-    )
+    given = terms.priority, terms.deadline_s, terms.not_before_s, terms.start, terms.if_cloudy
+    return Job(key, tuple(steps), *given, preview=terms.preview)
 
 
 def new_key(recipe: str) -> str:

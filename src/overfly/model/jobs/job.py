@@ -80,6 +80,8 @@ class Job(Extensible, frozen=True, dict=True):
     if_cloudy: IfCloudy = "fail"
     dates_s: tuple[float, float] | UnsetType = UNSET
     """The `datetime` of a STAPI order. Its `not_before_s` and `deadline_s` follow from that anew at each try."""
+    preview: bool = False
+    """Whether a small picture of each capture comes down at once."""
 
     @cached_property
     def step(self) -> dict[str, Step]:

@@ -86,6 +86,8 @@ class _JobJson(Table, frozen=True):
     """
     if_cloudy: IfCloudy = "fail"
     """What happens when a tile has been too cloudy, and cannot be captured again in time."""
+    preview: bool = False
+    """Whether a small picture of each capture comes down at once. Jobs that differ only in this are the same job."""
 
     def __post_init__(self) -> None:
         if not is_name(self.key):
@@ -202,9 +204,8 @@ def _parse_form(raw: object, fleet: Fleet | None) -> Job:
         step = _parse_step(raw_step, f"steps[{position}]", fleet)
         if steps.setdefault(step.id, step) is not step:
             raise InputError(f"steps[{position}]: `id` {step.id!r} is repeated; give each step its own")
-    return Job(
-        job.key, _in_order(steps), job.priority, job.deadline_s, job.not_before_s, job.start, job.if_cloudy
-    )
+    terms = job.priority, job.deadline_s, job.not_before_s, job.start, job.if_cloudy
+    return Job(job.key, _in_order(steps), *terms, preview=job.preview)
 
 
 def key_of(raw: object) -> str | None:
@@ -222,6 +223,7 @@ def job_to_json(job: Job) -> dict[str, object]:
         "not_before_s": float(job.not_before_s),
         **({} if job.start == "now" else {"start": job.start}),
         **({} if job.if_cloudy == "fail" else {"if_cloudy": job.if_cloudy}),
+        **({"preview": True} if job.preview else {}),
         "steps": [_step_to_json(step) for step in job.steps],
     }
 
@@ -230,10 +232,11 @@ def fingerprint(job: Job) -> str:
     """Return a hash that is equal for two submissions of the same job, in whatever order they list its steps.
 
     The order of a step's inputs does count, since an operation such as change detection depends on it. Of a job that
-    was ordered for dates, those count in place of the times that were worked out from them.
+    was ordered for dates, those count in place of the times that were worked out from them. Previews change
+    neither a job's plan nor its product, and so do not count.
     """
     steps = tuple(sorted(job.steps, key=lambda step: step.id))
-    form = job_to_json(msgspec.structs.replace(job, steps=steps))
+    form = job_to_json(msgspec.structs.replace(job, steps=steps, preview=False))
     if job.dates_s:
         form |= {"not_before_s": None, "deadline_s": None, "dates_s": list(map(float, job.dates_s))}
     return hashlib.sha256(msgspec.json.encode(form)).hexdigest()[:32]

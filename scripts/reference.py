@@ -12,7 +12,7 @@ import sys
 from collections.abc import Callable, Iterable, Iterator
 from functools import cache
 from pathlib import Path
-from typing import Any, get_args
+from typing import Any
 from unittest.mock import MagicMock
 
 import griffe
@@ -31,9 +31,11 @@ from overfly.api.monitoring import latency
 from overfly.api.monitoring.metrics import Metrics
 from overfly.api.operations.backups import backup_routes
 from overfly.api.operations.routes import operator_routes
-from overfly.audit.events import Event
+from overfly.audit.events import Disturbance, Fault
 from overfly.contacts.plan import ContactPlan
 from overfly.desk.app import make_app
+from overfly.model.events.failures import Failure
+from overfly.model.events.index import EVENTS, FAILURES
 from overfly.model.fleets import fleet_file
 from overfly.model.jobs import job_format
 from overfly.model.operations.latency import Latency, LatencyReport, Split
@@ -135,16 +137,28 @@ def metrics() -> Iterator[str]:
 
 def events() -> Iterator[str]:
     yield "# Events"
-    yield "Each line in a record's `events/` has its mission time `t`, its `node` and its `event`."
-    for kind in get_args(Event):
-        yield f"## `{kind.__struct_config__.tag}`"
-        yield inspect.cleandoc(kind.__doc__ or "")
-        fields = [field for field in _fields(kind) if field.name not in ("t", "node")]
-        if fields:
-            yield _table(
-                ("Field", "Type", "Meaning"),
-                ((f"`{one.encode_name}`", _type_words(one.type), _meaning(kind, one.name)) for one in fields),
-            )
+    yield (
+        "Each line in a record's `events/` has its mission time `t`, its `node` and its `event`. "
+        "Those that have a level are in the operator's log too."
+    )
+    for name, kind in sorted(EVENTS.items()):
+        yield from _event(f"## `{name}`", kind, kind.level)
+    for name, injected in (("fault", Fault), ("disturbance", Disturbance)):
+        yield from _event(f"## `{name}`", injected, None)
+    yield from _event("## `failure`", Failure, None)
+    yield "Its `kind` is one of the following."
+    for name, failure in sorted(FAILURES.items()):
+        yield from _event(f"### `{name}`", failure, failure.level, without=("about", "jobs"))
+
+
+def _event(title: str, kind: type, level: str | None, without: tuple[str, ...] = ()) -> Iterator[str]:
+    yield title
+    yield inspect.cleandoc(kind.__doc__ or "") + (f" Its level is `{level}`." if level else "")
+    if fields := [field for field in _fields(kind) if field.name not in ("t", "node", *without)]:
+        yield _table(
+            ("Field", "Type", "Meaning"),
+            ((f"`{one.encode_name}`", _type_words(one.type), _meaning(kind, one.name)) for one in fields),
+        )
 
 
 PARTS: dict[str, Callable[[], Iterator[str]]] = {

@@ -20,4 +20,4 @@ def _issued() -> "tempfile.TemporaryDirectory[str]":
 
 def identity_of(node: str) -> Identity:
     """A node of the small fleet. What it turns away is printed."""
-    return Identity(Path(_issued().name), node, Rejections(lambda event, **fields: print(event, fields)))
+    return Identity(Path(_issued().name), node, Rejections(print))

@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from overfly.audit.verdict import Rule
+from overfly.model.events.failures import PlanBroken
 from overfly.simulation.noise import Noise
 from overfly.workloads.workload import Submission
 from tests.audit.records import CAMERA, SPARE, TARGET_LON, WORKER, Draft
@@ -111,7 +112,7 @@ def test_noise_that_touches_no_message_excuses_no_false_blame(tmp_path: Path, is
     trial = Trial(tmp_path, "five-sites", [Submission(SUBMITTED_S, chain(not_before_s=3000))], noise=noise)
     trial.run(SUBMITTED_S + 300)
     healthy = trial.plan("a").tasks[0].node
-    trial.world.machines[trial.leader()].log("failure", kind="plan_broken", about=[healthy], jobs=["a"])
+    trial.world.machines[trial.leader()].log(PlanBroken([healthy], ["a"]))
     problems = trial.judge().problems
     assert problems
 

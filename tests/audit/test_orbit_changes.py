@@ -205,7 +205,9 @@ def test_versions_of_other_satellites_add_no_work_to_judging_a_loss(draft: Draft
     orbits = {one.name: one for one in load_fleet(draft.folder / "fleet.toml").satellites}
     for number, name in enumerate([SPARE] * 50 + [CAMERA], 2):
         moved = replace(orbits[name], epoch=orbits[name].epoch - timedelta(seconds=number / 1000))
-        draft.log(51, "alpha", "fleet_changed", **FleetVersion.of(number, 50, 50, [moved]).for_log())
+        draft.log(
+            51, "alpha", "fleet_changed", **FleetVersion.of(number, 50, 50, [moved]).for_log().line()[1]
+        )
     blame(draft, 60, CAMERA, "orbit_changed")
     draft.event("failure")["lost"] = [capture_at(300)]
     with (

@@ -26,6 +26,7 @@ import msgspec
 import uvloop
 
 from overfly.model.errors import Unavailable
+from overfly.model.events.event import Event
 from overfly.model.future import Future
 from overfly.runtime.etcd.address import MemberAddress
 from overfly.runtime.etcd.links import _Pipe
@@ -106,7 +107,8 @@ async def main(root: Path, name: str, founding: bool) -> None:
         sides = mmap.mmap(file.fileno(), 0)
     journal = os.open(root / f"{name}.jsonl", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
 
-    def log(event: str, **fields: object) -> None:
+    def log(logged: Event) -> None:
+        event, fields = logged.line()
         os.write(journal, f"\n{json.dumps({'t': time.monotonic(), 'event': event, **fields})}\n".encode())
 
     def cut(a: str, b: str) -> bool:

@@ -14,6 +14,8 @@ from overfly.aio.rpc import Streams
 from overfly.api.operations.loss import witnessed
 from overfly.api.replies import as_json
 from overfly.model.errors import Unavailable
+from overfly.model.events.event import Event
+from overfly.model.events.failures import RecordsLost
 from overfly.model.ports import Entry
 from overfly.runtime.etcd.binary import find_etcd
 from overfly.runtime.etcd.copies import Copies, mark_new
@@ -182,9 +184,9 @@ def test_the_newer_records_of_another_cluster_do_not_replace_those_of_most_sites
         progress = Progress(generation, lineage=Lineage().after(Mark(0, 1)))
         Copies(tmp_path / name, ignore).create("old", Snapshot(progress, (Entry(key, b"", 1),)))
 
-    def log(_: str, **fields: object) -> None:
-        if fields.get("kind") == "records_lost":
-            alarms.append(fields["about"])
+    def log(event: Event) -> None:
+        if isinstance(event, RecordsLost):
+            alarms.append(event.about)
 
     async def served(*, accept: bool) -> list[str] | None:
         """Start all sites. Return the keys that they serve, or None if they wait for an operator in vain."""
@@ -252,7 +254,7 @@ def test_a_site_that_wakes_to_a_new_generation_raises_no_alarm(
         tmp_path / "a",
         find_etcd(),
         founding=False,
-        log=lambda event, **_: events.append(event),
+        log=lambda event: events.append(event.line()[0]),
         identity=identities["a"],
         witnesses=witnesses,
     )

@@ -1,6 +1,7 @@
 """When a node points for a booked pass."""
 
 from overfly.dtn.bookings import Bookings
+from overfly.model.events.event import Event
 from overfly.model.fleets.contact import Contact
 from overfly.model.jobs.plan import BookedPass
 from overfly.simulation.timeline import Timeline
@@ -30,7 +31,7 @@ class Station:
     def now(self) -> float:
         return self._timeline.now_s
 
-    def log(self, event: str, **_: object) -> None:
+    def log(self, event: Event) -> None:
         pass
 
     def point(self, contact: Contact) -> None:

@@ -11,6 +11,7 @@ from overfly.dtn.custody import Custody
 from overfly.dtn.index import Held
 from overfly.dtn.links import Links
 from overfly.dtn.store import Store
+from overfly.model.events.event import Event
 from overfly.model.fleets.contact import Contact
 from overfly.model.fleets.fleet import GROUND
 from overfly.model.jobs.plan import Hop, Output, Route
@@ -97,8 +98,8 @@ class Node:
     def at(self, time_s: float, callback: object) -> None:
         pass
 
-    def log(self, event: str, **_: object) -> None:
-        self._transcript.append(event)
+    def log(self, event: Event) -> None:
+        self._transcript.append(event.line()[0])
 
     def transmit(self, peer: str, bundle: Bundle) -> None:
         if isinstance(bundle, DataBundle):

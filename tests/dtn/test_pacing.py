@@ -7,6 +7,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from overfly.dtn.pacing import Pacer
+from overfly.model.events.failures import Overrun
 from overfly.model.fleets.contact import Contact
 from overfly.model.messaging.bundles import Bundle, CustodySignal, DataBundle
 from tests.dtn.samples import FLEET, STATION, A, B, control_bundle, data_bundle
@@ -215,9 +216,9 @@ def jittery_pacer(end_s: float, *, has_jitter: bool = True) -> tuple[Pacer, list
     """Return a link, and the jobs that it names in overruns."""
     named: list[str] = []
 
-    def log(_: str, kind: str, about: list[str], jobs: list[str], lag_s: float, work: str) -> None:
-        assert (kind, about, lag_s > 0, work) == ("overrun", [A], True, "piece")
-        named.extend(jobs)
+    def log(event: Overrun) -> None:
+        assert (event.tag(), event.about, event.lag_s > 0, event.work) == ("overrun", [A], True, "piece")
+        named.extend(event.jobs)
 
     return Pacer(FLEET, A, Contact(B, 0, end_s, 80), log=log, has_jitter=has_jitter), named
 
@@ -306,7 +307,7 @@ def test_a_slow_contact_reads_nothing_into_a_control_bundle_that_is_no_command()
 def slow_pacer() -> tuple[Pacer, list[dict[str, object]]]:
     """Return a link at half its rate, on which a piece takes 20 s, and the failures that it logs."""
     logged: list[dict[str, object]] = []
-    return Pacer(FLEET, A, Contact(B, 0, 1000, 80), 0.5, lambda _, **fields: logged.append(fields)), logged
+    return Pacer(FLEET, A, Contact(B, 0, 1000, 80), 0.5, lambda event: logged.append(event.line()[1])), logged
 
 
 def test_in_a_slow_contact_data_bundles_keep_the_booked_order_however_late() -> None:
@@ -345,7 +346,7 @@ def test_a_pressing_spare_takes_only_the_time_that_it_needs_and_names_the_job_th
     booked: int,
 ) -> None:
     logged: list[dict[str, object]] = []
-    link = Pacer(FLEET, A, Contact(B, 0, 59, 80), 1, lambda _, **fields: logged.append(fields))
+    link = Pacer(FLEET, A, Contact(B, 0, 59, 80), 1, lambda event: logged.append(event.line()[1]))
     for n in range(booked):
         link.offer_data_bundle(data_bundle(n, slot=(10 * n, 10 * n + 10)), 0)
     link.offer_data_bundle(data_bundle(8, detours=1), 0)
@@ -404,7 +405,7 @@ def test_a_piece_of_a_job_that_is_set_back_does_not_cut_off_a_starved_spare_that
 
 def test_no_slot_is_given_up_for_a_spare_that_could_not_cross_even_so() -> None:
     logged: list[str] = []
-    link = Pacer(FLEET, A, Contact(B, 0, 39, 80), 1, lambda event, **_: logged.append(event))
+    link = Pacer(FLEET, A, Contact(B, 0, 39, 80), 1, lambda event: logged.append(event.line()[0]))
     link.offer_data_bundle(data_bundle(0, slot=(0, 10)), 0)
     short = data_bundle(1, slot=(10, 12))
     link.offer_data_bundle(replace(short, piece=replace(short.piece, output_mb=short.piece.output_mb / 5)), 0)

@@ -225,7 +225,7 @@ def held_up(sender: str, slot: msg.Slot, *, is_oversize: bool = True) -> list[tu
     """Return what is logged when a piece from `A` needs 28 s for a slot of 20, and the next loses its `slot`."""
     network, logged, crossed = Network(), [], set()
     for machine in network.machines.values():
-        machine.log = lambda _, **fields: logged.append(fields)
+        machine.log = lambda event: logged.append(event.line()[1])
 
     def carry(sender: str, job: str, size_mb: float, slot: msg.Slot, *, is_oversize: bool) -> None:
         piece = replace(data_bundle().piece, output=Output(job, "ortho", 1), is_oversize=is_oversize)

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from overfly.contacts.plan import SearchTable
 from overfly.contacts.table import ContactTable, tabulate
 from overfly.imaging.computer import OnBoardComputer
+from overfly.model.events.event import Event
 from overfly.model.fleets.almanac import Almanac
 from overfly.model.fleets.contact import Contact
 from overfly.model.fleets.fleet import GROUND, Fleet, OpCost
@@ -145,7 +146,8 @@ class Bench:
     def store_deadline_s(self, closes_s: float) -> float:
         return math.inf
 
-    def log(self, event: str, **fields: Any) -> None:
+    def log(self, logged: Event) -> None:
+        event, fields = logged.line()
         self.events.append((self._now_s, event, fields))
         what = fields.get("kind") or fields.get("step") or fields.get("job")
         self._transcript.append(f"{event} {what}" if what else event)

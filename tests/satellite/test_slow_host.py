@@ -3,6 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
+from overfly.model.events.data import Stored
+from overfly.model.events.event import Event
 from tests.satellite.bench import Bench
 from tests.satellite.test_flight import POWERED, processing
 
@@ -12,9 +14,9 @@ def test_short_delays_that_add_up_are_an_overrun(second_s: float, named: list[li
     b = Bench(fleet=replace(POWERED, power=None))
     log = b.log
 
-    def store_slowly(event: str, **fields: object) -> None:
-        log(event, **fields)
-        b._now_s += 3 * (event == "stored")
+    def store_slowly(event: Event) -> None:
+        log(event)
+        b._now_s += 3 * isinstance(event, Stored)
 
     b.log = store_slowly
     b.is_told(processing("a", 100, 1000))

@@ -123,7 +123,7 @@ def test_a_flood_of_strangers_fills_neither_the_records_nor_the_log() -> None:
     assert records.reads <= 2
 
     lines, wall_s = [], 0.0
-    reject = Rejections(lambda event, **fields: lines.append(fields), lambda: wall_s)
+    reject = Rejections(lambda event: lines.append(event.line()[1]), lambda: wall_s)
     for _ in range(1000):
         reject("api", "somebody", "no valid token")
     wall_s += 60

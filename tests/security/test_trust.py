@@ -215,7 +215,7 @@ def test_only_stations_are_heard_between_stations_and_by_their_certified_names(t
     async def scenario(held: ExitStack) -> None:
         addresses = lay_out_locally(fleet, held).addresses("terrestrial")
         heard, rejected = asyncio.Queue[tuple[str, bytes]](), asyncio.Queue[str]()
-        reject = Rejections(lambda _, why, **__: rejected.put_nowait(why))
+        reject = Rejections(lambda event: rejected.put_nowait(event.why))
         senders: list[str] = []
 
         def station(name: str, folder: Path) -> Terrestrial:

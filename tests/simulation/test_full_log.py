@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from overfly.dtn.store import Store
+from overfly.model.events.data import Kept
 from tests.simulation.stage import Stage, chain
 
 
@@ -19,7 +20,7 @@ def test_a_start_is_not_logged_without_the_pieces_that_it_found(
     node = stage.until("stored")["node"]
     stage.strike("reboot", node, for_s=30)
     stage.run(10)
-    monkeypatch.setattr(Store, "_log_runs", lambda store, event, *_, **__: event == "kept" and find_no_room())
+    monkeypatch.setattr(Store, "_log_runs", lambda store, event, *_, **__: event is Kept and find_no_room())
     with pytest.raises(OSError, match="No space"):
         stage.run(120)
     assert len(stage.all("started", node=node)) == 1 or stage.all("kept", node=node)

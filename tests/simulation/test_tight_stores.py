@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from overfly.dtn.signatures import Signer
+from overfly.model.events.failures import StoreFull
 from overfly.model.jobs.plan import Output, Reservations, Task
 from overfly.model.jobs.refusals import Obstacle, Refusal
 from overfly.model.policy import RepairPolicy
@@ -70,7 +71,7 @@ def test_a_job_outlasts_a_store_that_is_full_for_a_while(
     stage = Stage(tmp_path, chain(deadline_s=20_000), shape="dense")
     stage.until("captured")
     with monkeypatch.context() as patch:
-        patch.setattr(SatelliteCore, "made", lambda core, task, *_, **__: core.drop(task, "store_full"))
+        patch.setattr(SatelliteCore, "made", lambda core, task, *_, **__: core.drop(task, StoreFull))
         stage.run(3000)
     assert len(stage.all("failure", kind="store_full")) > RepairPolicy().max_reruns + 1
     assert stage.judge().figures["delivered"] == 1

@@ -9,6 +9,7 @@ from typing import Any
 from unittest.mock import patch
 
 from overfly.ground.site import shard_core, site_core, station_core
+from overfly.model.events.event import Event, PassedOn
 from overfly.model.future import Future
 from overfly.model.messaging.messages import SKEW_S
 from overfly.model.ports import Computer
@@ -60,9 +61,11 @@ class _Host:
         (computer := copy(self._host.computer))._host = self
         return computer
 
-    def log(self, event: str, t: float = 0, **fields: object) -> None:
+    def log(self, event: Event) -> None:
         """The record has the true times, since the check allows a simulation's events no skew."""
-        self._host.log(event, **fields)
+        name, fields = event.line()
+        fields.pop("t", None)
+        self._host.log(PassedOn(name, fields))
 
     def at(self, time_s: float, callback: Callable[[], None]) -> None:
         host, clocks = self._host, self._clocks

@@ -11,6 +11,7 @@ from functools import cached_property
 
 from overfly.model import codec
 from overfly.model.errors import Unreadable
+from overfly.model.events.fleet import FleetHeard
 from overfly.model.fleets.almanac import FIRST_VERSION, Almanac, FleetVersion, basis_of
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.messaging.messages import NewVersions
@@ -116,7 +117,7 @@ class AlmanacKeeper:
 
     def _note(self, number: int, heard_s: float) -> None:
         self._heard_s[number] = heard_s
-        self._host.log("fleet_heard", version=number, heard_s=heard_s)
+        self._host.log(FleetHeard(version=number, heard_s=heard_s))
 
 
 def _key(number: int) -> str:

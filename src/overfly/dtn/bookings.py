@@ -12,6 +12,7 @@ prefers the later of two bookings.
 from collections.abc import Callable
 from functools import partial
 
+from overfly.model.events.fleet import Pointed
 from overfly.model.fleets.contact import Contact
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.jobs.plan import BookedPass, Hop
@@ -74,6 +75,7 @@ class Bookings:
         link, is_station = self._fleet.ground_link, self._host.name == booked.station
         peer, mbps = (booked.satellite, link.up_mbps) if is_station else (booked.station, link.down_mbps)
         self._pointed.append(booked)
-        times_s = {"start_s": booked.start_s, "end_s": booked.end_s, "added_s": booked.added_s}
-        self._host.log("pointed", t=now_s, peer=peer, heard_s=self._heard_s[booked], **times_s)
+        self._host.log(
+            Pointed(peer, self._heard_s[booked], booked.start_s, booked.end_s, booked.added_s, now_s)
+        )
         self._host.point(Contact(peer, booked.start_s, booked.end_s, mbps, is_booked=True))

@@ -30,6 +30,8 @@ from overfly.dtn.links import Links
 from overfly.dtn.second_copies import SecondCopies
 from overfly.dtn.spare_storage import SpareStorage
 from overfly.dtn.store import Store
+from overfly.model.events.data import SpareDeclined
+from overfly.model.events.failures import LargeOutput, MissedContact
 from overfly.model.fleets.contact import Contact
 from overfly.model.fleets.fleet import GROUND, Fleet
 from overfly.model.jobs.plan import Hop, Output, Route
@@ -261,7 +263,7 @@ class Custody:
             relayed_from = None if origin in (peer, self._host.name) else (origin, source_route.issued_s)
             held = self._store.take(piece, data, peer, onward, self._links.closes_s(peer), relayed_from)
         if source_route.is_pressing and not (held and is_new):
-            self._host.log("spare_declined", job=piece.output.job, sender=peer)
+            self._host.log(SpareDeclined(piece.output.job, sender=peer))
         if held is None:
             untaken = (data_bundle.sequence,)
             signal = (
@@ -363,7 +365,7 @@ class Custody:
         if not data_bundle.source_route.detours and self._owner.make_room(piece.output.job, piece.size_mb):
             return True
         if piece.is_oversize:
-            log_hold_up(self._host.log, "large_output", [self._host.name], [piece.output.job], piece.output)
+            log_hold_up(self._host.log, LargeOutput, [self._host.name], [piece.output.job], piece.output)
         return False
 
     def _is_reserved(self, source_route: SourceRoute) -> bool:
@@ -415,7 +417,7 @@ class Custody:
         for transit in stranded:
             job, hop = transit.held.job, transit.hop
             if self._links.has_failed(hop) and self._is_new_miss(job, hop):
-                self._host.log("failure", kind="missed_contact", about=[hop.to, self._host.name], jobs=[job])
+                self._host.log(MissedContact([hop.to, self._host.name], [job]))
                 self.copies.suspect({hop.to: self._host.now()})
 
     def _is_new_miss(self, job: str, hop: Hop) -> bool:

@@ -13,14 +13,15 @@ naming a peer would say that it has reason to doubt that peer's copies.
 """
 
 from collections.abc import Callable, Iterable
+from functools import partial
 
 from overfly.dtn.signatures import command_in
+from overfly.model.events.event import Log
+from overfly.model.events.failures import HoldUp, LargeOutput, LinkTaken, SlowContact
 from overfly.model.fleets.contact import Contact
 from overfly.model.jobs.plan import Output
 from overfly.model.messaging.bundles import ControlBundle, DataBundle
 from overfly.model.overruns import log_overrun
-
-Log = Callable[..., None]
 
 COMMAND_SLIP_S = 1.0
 """A command that a slow contact delays by no more than this is not logged, since its guard time allows for that."""
@@ -29,11 +30,10 @@ _PUSH_S = 1.0
 
 
 def log_hold_up(
-    log: Log, kind: str, about: list[str], jobs: Iterable[str], output: Output, **more: object
+    log: Log, kind: Callable[..., HoldUp], about: list[str], jobs: Iterable[str], output: Output
 ) -> None:
     """Log that `output`, or the step that makes it, has held up `jobs`."""
-    named = {"job": output.job, "step": output.step, "attempt": output.attempt}
-    log("failure", kind=kind, about=about, jobs=sorted(jobs), **named, **more)
+    log(kind(about, sorted(jobs), output.job, output.step, output.attempt))
 
 
 class ContactWatch:
@@ -56,11 +56,11 @@ class ContactWatch:
 
     def gave_way(self, bundle: DataBundle, spare: DataBundle) -> None:
         """Note that `bundle` has given up its slot, and that this pressing spare is the next to cross."""
-        job, named = bundle.piece.output.job, {"peer": self._contact.peer, "start": self._contact.start_s}
+        job, contact = bundle.piece.output.job, self._contact
         if (by := spare.piece.output.job) not in (takers := self._gave_way_to.setdefault(job, set())):
             takers.add(by)
             about = sorted({self._node, *spare.source_route.avoid})
-            self._log("failure", kind="link_taken", about=about, jobs=[job], by=by, **named)
+            self._log(LinkTaken(about, [job], by, contact.peer, contact.start_s))
 
     def offered(self, bundle: DataBundle) -> None:
         if bundle.piece.is_oversize:
@@ -79,10 +79,9 @@ class ContactWatch:
         """Note that `bundle` cannot be across before `ends_s`, which is `lost_s` later than at the contact's rate."""
         is_late = lost_s > COMMAND_SLIP_S and bundle.route and ends_s > bundle.route[0].end_s
         if is_late and (command := command_in(bundle.body)):
-            named = {"peer": self._contact.peer, "start": self._contact.start_s}
-            order = {"revision": command.revision, "commanded": bundle.destination}
+            peer, start_s = self._contact.peer, self._contact.start_s
             self._log(
-                "failure", kind="slow_contact", about=[self._node], jobs=[command.job], **named, **order
+                SlowContact([self._node], [command.job], peer, start_s, command.revision, bundle.destination)
             )
 
     def _missed_slot(self, bundle: DataBundle) -> None:
@@ -90,13 +89,14 @@ class ContactWatch:
         job, oversize = piece.output.job, piece.output if piece.is_oversize else self._oversize
         if job in self._named or bundle.source_route.spare:
             return
-        about, named = [self._node], {"peer": contact.peer, "start": contact.start_s}
+        about = [self._node]
         if self._is_slow:
             self._named.add(job)
-            self._log("failure", kind="slow_contact", about=about, jobs=[job], **named)
+            self._log(SlowContact(about, [job], contact.peer, contact.start_s))
         elif oversize:
             self._named.add(job)
-            log_hold_up(self._log, "large_output", about, [job], oversize, **named)
+            kind = partial(LargeOutput, peer=contact.peer, start=contact.start_s)
+            log_hold_up(self._log, kind, about, [job], oversize)
 
 
 class JitterWatch:

@@ -5,6 +5,7 @@ from collections.abc import Callable, Collection
 
 from overfly.contacts.routes import Router
 from overfly.dtn.bookings import Bookings
+from overfly.model.events.fleet import LinkCancelled, LinkResumed
 from overfly.model.fleets.contact import Contact
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.jobs.plan import Hop, Route
@@ -54,7 +55,7 @@ class Links:
         """Do not point for a standing crosslink, and route nothing over it."""
         earlier, since_s = self._cancelled.get(contact.peer, ()), self._host.now() - _REMEMBER_S
         self._cancelled[contact.peer] = [*(old for old in earlier if old.start_s > since_s), contact]
-        self._host.log("link_cancelled", peer=contact.peer, start_s=contact.start_s, end_s=contact.end_s)
+        self._host.log(LinkCancelled(contact.peer, contact.start_s, contact.end_s))
         self._host.cancel(contact)
 
     def note_resumed(self, contact: Contact) -> None:
@@ -62,7 +63,7 @@ class Links:
             one for one in self._cancelled.get(contact.peer, ()) if one != contact
         ]
         self._resumed[contact.peer] = contact
-        self._host.log("link_resumed", peer=contact.peer, start_s=contact.start_s, end_s=contact.end_s)
+        self._host.log(LinkResumed(contact.peer, contact.start_s, contact.end_s))
 
     def is_cancelled(self, peer: str, start_s: float) -> bool:
         return peer in self._cancelled and any(one.includes(peer, start_s) for one in self._cancelled[peer])

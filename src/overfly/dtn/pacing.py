@@ -32,7 +32,8 @@ from itertools import pairwise
 
 from msgspec.structs import replace
 
-from overfly.dtn.hold_ups import ContactWatch, JitterWatch, Log
+from overfly.dtn.hold_ups import ContactWatch, JitterWatch
+from overfly.model.events.event import Log, ignore
 from overfly.model.fleets.contact import Contact
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.jobs.plan import Hop
@@ -60,7 +61,7 @@ class Pacer:
         node: str,
         contact: Contact,
         rate_factor: float = 1.0,
-        log: Log = lambda *_, **__: None,
+        log: Log = ignore,
         closes_s: Callable[[str, Hop], float] = lambda *_: math.inf,
         *,
         has_jitter: bool = False,

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from overfly.dtn.index import Held
 from overfly.dtn.links import Links
 from overfly.dtn.store import Store
+from overfly.model.events.data import Saved
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.jobs.plan import Output
 from overfly.model.messaging.bundles import SourceRoute
@@ -129,7 +130,7 @@ class SecondCopies:
             )
         else:
             self._saved.add(output)
-            self._host.log("saved", job=output.job, step=output.step, attempt=output.attempt)
+            self._host.log(Saved(output.job, output.step, output.attempt))
             self._on_saved(output)
 
     def _write_other_holder(self, held: Held) -> None:

@@ -27,6 +27,7 @@ from msgspec import Meta
 from overfly.dtn.accepted import AcceptedBundles
 from overfly.model import codec
 from overfly.model.codec import Extensible
+from overfly.model.events.fleet import DuplicateControlBundles
 from overfly.model.inputs.decoding import UNDECODABLE
 from overfly.model.messaging.messages import (
     Command,
@@ -150,7 +151,7 @@ class Signer:
     def count_duplicate(self) -> None:
         self._duplicates += 1
         if self._host.now() >= self._counted_s + DUPLICATES_EVERY_S:
-            self._host.log("duplicate_control_bundles", count=self._duplicates)
+            self._host.log(DuplicateControlBundles(count=self._duplicates))
             self._duplicates, self._counted_s = 0, self._host.now()
 
     def _tag(self, key: bytes, signed: Signed, content: bytes) -> bytes:

@@ -21,6 +21,7 @@ that decision and as the time of the `stored` event. A station asks for such a p
 
 import math
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from functools import partial
 from typing import NamedTuple
 
 import google_crc32c
@@ -32,6 +33,8 @@ from overfly.dtn.proofs import is_genuine, matches_digest
 from overfly.dtn.rations import Charge, Rations, label_bytes
 from overfly.model import codec
 from overfly.model.errors import Unreadable
+from overfly.model.events.data import Kept, PieceEvent, ReadAgain, Released, SetAside, Stored
+from overfly.model.events.failures import Corrupt, StoreSuspended
 from overfly.model.fleets.fleet import Settings
 from overfly.model.identity import JobId
 from overfly.model.jobs.plan import Output
@@ -63,12 +66,14 @@ def is_intact(piece: Piece, data: bytes) -> bool:
     return bool(google_crc32c.value(data) == piece.crc32c)
 
 
-def log_span(
-    host: Host, event: str, output: Output, offset_mb: float, size_mb: float, **more: object
-) -> None:
+_RELEASED_CORRUPT = partial(Released, why="corrupt")
+SpanEvent = Callable[[str, str, int, float, float], PieceEvent]
+"""Makes an event from a job, a step, an attempt, an offset and a size."""
+
+
+def log_span(host: Host, event: SpanEvent, output: Output, offset_mb: float, size_mb: float) -> None:
     """Log an event about a range of an output's bytes."""
-    job, step, attempt = output.job, output.step, output.attempt
-    host.log(event, job=job, step=step, attempt=attempt, offset_mb=offset_mb, size_mb=size_mb, **more)
+    host.log(event(output.job, output.step, output.attempt, offset_mb, size_mb))
 
 
 class _Write(NamedTuple):
@@ -131,7 +136,7 @@ class Store(Index):
         self._verified.clear()  # `Custody.resume` checks what was being relayed.
         self.rations.load()
         self._late.clear()
-        self._log_runs("kept", self._found)
+        self._log_runs(Kept, self._found)
 
     def found_mb(self) -> dict[str, float]:
         """Return, by job, how much of what was on the disk at the start is still there."""
@@ -146,7 +151,7 @@ class Store(Index):
         self.verify(parts[0][0].output)
         added = [self._put(piece, data, None) for piece, data in parts]
         self._disk.sync()
-        self._log_runs("stored", added, **{"from": None})
+        self._log_runs(Stored, added)
         return added
 
     def take(
@@ -219,7 +224,7 @@ class Store(Index):
         for write in writes:
             if write.durable_s is not None or now_s <= write.by_s:
                 at_s = now_s if write.durable_s is None else write.durable_s
-                self._log_runs("stored", [write.held], t=round(at_s, 3), **{"from": write.source})
+                self._log_runs(partial(Stored, source=write.source, t=round(at_s, 3)), [write.held])
             elif write.is_new:
                 late.append(write)
                 continue
@@ -239,7 +244,7 @@ class Store(Index):
         self._disk.sync()  # Otherwise a restart would find pieces that were never logged, and have no room booked.
         host, work, jobs = self._host, late[0].work, sorted({write.held.job for write in late})
         if work.stalled:
-            host.log("failure", kind="store_suspended", about=[host.name], jobs=jobs)
+            host.log(StoreSuspended([host.name], jobs))
         else:
             log_overrun(host.log, host.name, host.now() - work.start_s, jobs, "store")
 
@@ -272,7 +277,7 @@ class Store(Index):
             return
         relayed = [held for held in self.pieces(output).values() if not held.resting]
         forged = [held for held in relayed if not is_genuine(held.piece, self._host.maker_keys)]
-        self._log_runs("released", forged, why="corrupt")
+        self._log_runs(_RELEASED_CORRUPT, forged)
         self.remove(forged)
         if self.pieces(output):
             self._verified.add(output)
@@ -304,7 +309,7 @@ class Store(Index):
             self._index(held)
             self._disk.move(SPOOLS, key, PIECES, held.key, codec.encode(held))
         self._disk.sync()
-        self._log_runs("stored", added, **{"from": None})
+        self._log_runs(Stored, added)
 
     def move_out(self, held: Held, bucket: str, key: str, label: bytes) -> None:
         """Move a piece's bytes to another bucket of the disk, without copying them or logging a release."""
@@ -322,7 +327,7 @@ class Store(Index):
             self._note_unreadable(held)
             return None
         if data is None:
-            self._log_runs("released", [held], why="corrupt")
+            self._log_runs(_RELEASED_CORRUPT, [held])
             self._give_up(held, self._delete)
         return data
 
@@ -348,7 +353,7 @@ class Store(Index):
     def _note_unreadable(self, held: Held) -> None:
         if held not in self._unreadable:
             self._unreadable.add(held)
-            self._host.log("failure", kind="corrupt", about=[self._host.name], jobs=[held.job])
+            self._host.log(Corrupt([self._host.name], [held.job]))
             self._read_soon(held, self._host.now() + max(UNREADABLE_S, UNREADABLE_WALL_S * self._host.speed))
 
     def _read_soon(self, held: Held, until_s: float) -> None:
@@ -364,13 +369,13 @@ class Store(Index):
         else:
             self._unreadable.remove(held)
             if self.holds(held):
-                self._log_runs("set_aside", [held])
+                self._log_runs(SetAside, [held])
                 self._give_up(held, self._set_aside)
 
     def _give_up(self, held: Held, dispose: Callable[[Held], None]) -> None:
         self._unindex(held)
         dispose(held)
-        self._host.log("failure", kind="corrupt", about=[self._host.name], jobs=[held.job])
+        self._host.log(Corrupt([self._host.name], [held.job]))
         self._on_corrupt(held)
 
     def _set_aside(self, held: Held) -> None:
@@ -398,11 +403,11 @@ class Store(Index):
         back.seen_alone()
         self.relabel(back)
         self._disk.sync()
-        self._log_runs("read_again", [back])
+        self._log_runs(ReadAgain, [back])
         self._on_back(back)
 
     def _release_aside(self, held: Held) -> None:
-        self._log_runs("released", [held], why="corrupt")
+        self._log_runs(_RELEASED_CORRUPT, [held])
         self._delete(held)
 
     def read_whole(self, output: Output, most_bytes: float = WHOLE_BYTES) -> bytes | None:
@@ -425,7 +430,7 @@ class Store(Index):
 
     def release(self, pieces: Iterable[Held]) -> None:
         leaving = list(pieces)
-        self._log_runs("released", leaving)
+        self._log_runs(Released, leaving)
         self.remove(leaving)
 
     def remove(self, pieces: Iterable[Held]) -> None:
@@ -437,9 +442,9 @@ class Store(Index):
     def put_product_by(self, job: JobId) -> None:
         """Release the pieces of a failed job's product, but keep their bytes in the bucket `UNCLAIMED`."""
         leaving = [held for held in self.ending_with(job) if held.piece.is_product]
-        self._log_runs("released", leaving)
+        self._log_runs(Released, leaving)
         aside = [held for held in self._aside.values() if held.ends_with(job) and held.piece.is_product]
-        self._log_runs("released", aside)
+        self._log_runs(Released, aside)
         for held in (*aside, *leaving):  # A good copy takes the place of one that could not be read.
             key = f"{job.key}/{held.piece.output.era}/{held.piece.output.attempt}/{held.piece.index}"
             if not self._is_put_by(key):
@@ -525,7 +530,7 @@ class Store(Index):
         if held.resting:
             self._verified.add(output)
 
-    def _log_runs(self, event: str, pieces: Sequence[Held], **more: object) -> None:
+    def _log_runs(self, event: SpanEvent, pieces: Sequence[Held]) -> None:
         """Log one event for each run of consecutive pieces."""
         runs: list[list[Piece]] = []
         for held in pieces:
@@ -536,4 +541,4 @@ class Store(Index):
                 runs.append([piece])
         for run in runs:
             first, size_mb = run[0], run[0].size_mb
-            log_span(self._host, event, first.output, first.index * size_mb, len(run) * size_mb, **more)
+            log_span(self._host, event, first.output, first.index * size_mb, len(run) * size_mb)

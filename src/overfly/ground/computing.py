@@ -22,6 +22,8 @@ from overfly.ground.network.line_queue import Crossing
 from overfly.ground.network.stations import sites_for_pieces
 from overfly.ground.products.sender import ProductSender
 from overfly.ground.station import StationCore
+from overfly.model.events.data import Captured, Computed
+from overfly.model.events.failures import StoreFull
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.identity import JobId
 from overfly.model.jobs.plan import Hop, Output, Task
@@ -173,12 +175,11 @@ class ComputingStation(StationCore, Worker):
         data: TaskOutput,
         size_mb: float,
         lineage: dict[str, int],
-        event: str,
-        **fields: object,
+        event: Captured | Computed,
     ) -> None:
         if isinstance(data, bytes) and not self.store.account.take(len(data)):
-            return self.drop(task, "store_full")
-        super().made(task, data, size_mb, lineage, event, **fields)
+            return self.drop(task, StoreFull)
+        super().made(task, data, size_mb, lineage, event)
 
     def _stored(self, task: Task, assignment: Assignment) -> None:
         super()._stored(task, assignment)

@@ -32,6 +32,7 @@ from overfly.ground.network.messages import HeardClaim, Heartbeat, Message
 from overfly.ground.records.schema import LEADER
 from overfly.ground.records.writer import Deposed
 from overfly.model.errors import Unavailable
+from overfly.model.events.sites import Elected
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.ports import SiteHost, sleep
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, HUNG_WALL_S, LEADER_WALL_S, SILENT_WALL_S
@@ -206,7 +207,7 @@ class Election:
             raise
         self._leader, self.recovering_term = leader, 0
         self._outreach_wall_s = OUTREACH_WALL_S
-        self._host.log("elected", term=term, jobs=len(leader.sequencer.jobs.saved))
+        self._host.log(Elected(term, jobs=len(leader.sequencer.jobs.saved)))
         self._send_heartbeat()
 
     def _has_lapsed(self, holder: str, term: int) -> bool:

@@ -1,6 +1,9 @@
 """What is said of a job from its record alone: to a repeated submission, to a late cancellation, and of its end."""
 
+from msgspec import UNSET, UnsetType
+
 from overfly.model.calls.principal import Principal
+from overfly.model.events.jobs import Cancelled, Delivered, Failed
 from overfly.model.jobs.job import Answer, Job, JobRecord
 from overfly.model.jobs.job_format import fingerprint
 
@@ -19,17 +22,18 @@ def answer_cancel(record: JobRecord) -> Answer:
     return Answer(409, record, f"job {record.key!r} cannot be cancelled: it has ended as {record.status}")
 
 
-def end_fields(record: JobRecord) -> dict[str, object]:
-    """Return the fields of the event that logs a job's end."""
+def end_event(record: JobRecord, start_s: float | UnsetType = UNSET) -> Delivered | Failed | Cancelled:
+    """Return the event that logs a job's end. `start_s` is its start, if ground control has put that off."""
     if (delivery := record.delivery) is None:
-        return {"reason": record.reason} if record.status == "failed" else {}
-    wait_s = (record.ended_s or 0) - record.start_s
-    return {
-        "attempts": delivery.attempts,
-        "sha256": delivery.sha256,
-        "priority": record.priority,
-        "owner": record.owner,
-        "submitted_s": record.submitted_s,
-        "era": record.era,
-        "wait_s": wait_s,
-    }
+        return Failed(record.key, record.reason) if record.status == "failed" else Cancelled(record.key)
+    return Delivered(
+        record.key,
+        attempts=delivery.attempts,
+        sha256=delivery.sha256,
+        priority=record.priority,
+        owner=record.owner,
+        submitted_s=record.submitted_s,
+        era=record.era,
+        wait_s=(record.ended_s or 0) - record.start_s,
+        start_s=start_s,
+    )

@@ -38,6 +38,7 @@ from overfly.ground.station import StationCore
 from overfly.ground.stream.messages import Direct
 from overfly.ground.turns import Lookups
 from overfly.model.errors import Unavailable
+from overfly.model.events.index import FAILURES
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.jobs.job import Answer
@@ -259,7 +260,7 @@ class SiteCore(StationCore):
         )
 
     def _raise_alarm(self, alarm: msg.Alarm) -> None:
-        self.host.log("failure", kind=alarm.kind, about=alarm.about, jobs=alarm.jobs)
+        self.host.log(FAILURES[alarm.kind](alarm.about, alarm.jobs))
         self._tell_leader(alarm)
 
     async def _replicate(self, request: msg.ReplicateProduct) -> None:

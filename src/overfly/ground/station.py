@@ -27,6 +27,7 @@ from overfly.ground.products.unclaimed import Unclaimed
 from overfly.ground.station_passes import StationPasses
 from overfly.ground.turns import InTurns
 from overfly.model import codec
+from overfly.model.events.failures import DeliveryHeldUp
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.jobs.job import Answer, Delivery
@@ -406,7 +407,7 @@ class StationCore(Agent):
             if jobs := sorted(whole - self._held_up):
                 self._held_up.update(jobs)
                 about = sorted(membership.awaited_sites())
-                self.host.log("failure", kind="delivery_held_up", about=about, jobs=jobs)
+                self.host.log(DeliveryHeldUp(about, jobs))
 
     def send_heartbeat(self) -> None:
         """A plain station turns to the next leader early, so as to be connected and heard when its term begins."""

@@ -18,6 +18,10 @@ import math
 from collections.abc import Callable, Iterable
 from typing import Literal
 
+from msgspec import UNSET, UnsetType
+
+from overfly.model.events.event import Log
+from overfly.model.events.failures import Overrun
 from overfly.model.fleets.fleet import Settings
 from overfly.model.jobs.plan import Output
 from overfly.model.messaging.messages import ON_TIME_S
@@ -40,11 +44,17 @@ def tolerance_s(settings: Settings) -> float:
 
 
 def log_overrun(
-    log: Callable[..., None], node: str, lag_s: float, jobs: list[str], work: Work = "timer", **more: object
+    log: Log,
+    node: str,
+    lag_s: float,
+    jobs: list[str],
+    work: Work = "timer",
+    step: str | UnsetType = UNSET,
+    in_shard: bool | UnsetType = UNSET,
 ) -> None:
     """Log a lag that has been measured at `node`. Without one there is no overrun, whatever else has gone wrong."""
     if (lag_s := round(lag_s, 3)) > 0:
-        log("failure", kind="overrun", about=[node], jobs=jobs, lag_s=lag_s, work=work, **more)
+        log(Overrun([node], jobs, lag_s, work, step, in_shard))
 
 
 class Overdue:

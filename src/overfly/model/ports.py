@@ -12,6 +12,7 @@ from msgspec import Struct
 
 from overfly.model.codec import Extensible, Message
 from overfly.model.errors import OverflyError
+from overfly.model.events.event import Event
 from overfly.model.fleets.almanac import Almanac, FleetVersion
 from overfly.model.fleets.contact import Contact
 from overfly.model.fleets.file_description import FileDescription
@@ -197,10 +198,10 @@ class Host(NamedClock, Protocol):
     @property
     def disk(self) -> Disk: ...
 
-    def log(self, event: str, **fields: object) -> None:
+    def log(self, event: Event) -> None:
         """Append an event to the run's log, with the time `t` and this `node`. It survives an immediate crash.
 
-        A caller that has just checked the clock against a deadline passes that reading as `t`, so that the logged time
+        A caller that has just checked the clock against a deadline gives that reading as `t`, so that the logged time
         is the one that was checked.
         """
 

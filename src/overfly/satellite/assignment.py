@@ -4,6 +4,7 @@ import math
 from collections.abc import Iterable, Set
 from dataclasses import dataclass, field
 
+from overfly.model.events.jobs import Ordered
 from overfly.model.identity import FIRST_ERA
 from overfly.model.jobs.job import unneeded_steps
 from overfly.model.jobs.plan import Output, Task, Transfer
@@ -64,14 +65,16 @@ class Assignment:
         """Whether this satellite knows that the job has deviated from its plan, here or at another node."""
         return self.set_back or (self.command is not None and self.command.is_repaired)
 
-    def news_in(self, command: Command) -> dict[str, list[str]]:
-        """Return the steps that have new tasks and new transfers in `command`, if it replaces another, for the log."""
+    def event_for(self, command: Command) -> Ordered:
+        """Return the event that logs `command`. It says what is new, if that replaces another."""
         if (old := self.command) is None:
-            return {}
-        return {
-            "tasks": sorted({task.output.step for task in set(command.tasks).difference(old.tasks)}),
-            "transfers": sorted({t.output.step for t in set(command.transfers).difference(old.transfers)}),
-        }
+            return Ordered(command.job, command.revision)
+        return Ordered(
+            command.job,
+            command.revision,
+            tasks=sorted({task.output.step for task in set(command.tasks).difference(old.tasks)}),
+            transfers=sorted({t.output.step for t in set(command.transfers).difference(old.transfers)}),
+        )
 
     def follow(self, command: Command) -> None:
         self.command = command

@@ -18,6 +18,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping
 from overfly.dtn.custody import Custody
 from overfly.dtn.hold_ups import log_hold_up
 from overfly.dtn.store import Store
+from overfly.model.events.failures import LargeOutput
 from overfly.model.jobs.plan import Output, Task
 from overfly.model.ports import Host
 from overfly.satellite.assignment import Assignment
@@ -59,7 +60,7 @@ class Eviction:
                     self.free([output])
                     self._report(output.job)
         if oversize and store.used_mb > max_used_mb:
-            log_hold_up(self._host.log, "large_output", [self._host.name], [job], oversize)
+            log_hold_up(self._host.log, LargeOutput, [self._host.name], [job], oversize)
         return store.used_mb <= max_used_mb
 
     def free(self, outputs: Iterable[Output]) -> None:

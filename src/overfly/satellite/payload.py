@@ -12,11 +12,21 @@ from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Protocol
 
+from msgspec import UNSET, UnsetType
+
 from overfly.dtn.rations import MEMORY_SHARE
 from overfly.dtn.store import Store
 from overfly.imaging.imager import Imager
 from overfly.imaging.raster import Shot
 from overfly.model.errors import OverflyError
+from overfly.model.events.data import Captured, Computed
+from overfly.model.events.failures import (
+    MissedAccessWindow,
+    MixedLineage,
+    SpoiledCapture,
+    StepSuspended,
+    TaskFailure,
+)
 from overfly.model.fleets import fleet as hardware
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.jobs.job_format import limited_mb
@@ -63,15 +73,14 @@ class Owner(Protocol):
         data: TaskOutput,
         size_mb: float,
         lineage: dict[str, int],
-        event: str,
-        **fields: object,
+        event: Captured | Computed,
     ) -> None:
-        """Store `data` as a finished task's output, of the real size `size_mb`, and log `event` with `fields`."""
+        """Store `data` as a finished task's output, of the real size `size_mb`, and log `event`."""
 
     def forgo(self, task: Task) -> None:
         """Record and report that this attempt of the task will never run."""
 
-    def drop(self, task: Task, kind: str) -> None:
+    def drop(self, task: Task, kind: type[TaskFailure]) -> None:
         """Forgo the task, and log a `failure` event of the given `kind` about this node."""
 
     def failed(self, task: Task, error: OverflyError | str) -> None:
@@ -256,7 +265,7 @@ class Camera:
         if was_told_late:
             self._owner.forgo(task)
         else:
-            self._owner.drop(task, "missed_access_window")
+            self._owner.drop(task, MissedAccessWindow)
 
     def abandon(self, execution: Execution) -> None:
         """Note where the camera points. A capture that is being written to disk sees by itself that it must stop."""
@@ -273,22 +282,31 @@ class Camera:
     def _finish(self, execution: Execution, images: dict[Output, _Image]) -> None:
         now_s, target = self._host.now(), execution.task.target
         assert target is not None
-        turn = self._turned(target, execution.start_s, now_s)
+        turn_deg = self._turned(target, execution.start_s, now_s)
         for task in execution.tasks:
             assert task.target is not None
             if execution.stalled or now_s > task.target.until_s:
                 if not execution.stalled and execution.end_s <= task.target.until_s:
                     host, output, lag_s = self._host, task.output, now_s - execution.end_s
                     log_overrun(host.log, host.name, lag_s, [output.job], "capture", step=output.step)
-                self._owner.drop(task, "spoiled_capture")
+                self._owner.drop(task, SpoiledCapture)
             else:
                 is_plain = len(execution.tasks) == 1 and target.aim == (target.lat, target.lon)
-                aim = {} if is_plain else {"aim": list(target.aim)}
-                self._yield(task, *images[task.output], {"t": round(now_s, 3), **turn, **aim})
+                (shot, begun), output = images[task.output], task.output
+                event = Captured(
+                    output.job,
+                    output.step,
+                    output.attempt,
+                    start=shot.time_s,
+                    off_nadir_deg=shot.off_nadir_deg,
+                    azimuth_deg=shot.azimuth_deg,
+                    t=round(now_s, 3),
+                    turn_deg=turn_deg,
+                    aim=UNSET if is_plain else list(target.aim),
+                )
+                self._yield(task, begun, event)
 
-    def _yield(
-        self, task: Task, shot: Shot, begun: Callable[[], bytes] | Spool, fields: dict[str, object]
-    ) -> None:
+    def _yield(self, task: Task, begun: Callable[[], bytes] | Spool, event: Captured) -> None:
         try:
             data = begun if isinstance(begun, Spool) else begun()
             if isinstance(data, Spool) and data.error:
@@ -297,16 +315,15 @@ class Camera:
             self._owner.failed(task, error)
             return
         del self._last_looks[:-_LOOKS_PER_CAPTURE]
-        angles = {"off_nadir_deg": shot.off_nadir_deg, "azimuth_deg": shot.azimuth_deg}
-        self._owner.made(task, data, task.size_mb, {}, "captured", start=shot.time_s, **angles, **fields)
+        self._owner.made(task, data, task.size_mb, {}, event)
 
-    def _turned(self, target: Target, start_s: float, now_s: float) -> dict[str, float]:
-        """Note that a capture is over, and return the fields that its event has about the turn before it."""
+    def _turned(self, target: Target, start_s: float, now_s: float) -> float | UnsetType:
+        """Note that a capture is over, and return the turn before it, for its event."""
         turn_deg = self._attitude.turn_deg(target, start_s) if self._attitude else None
         # On a busy host the capture is logged later than it ended. The next must keep its distance from both times.
         self._looked(target, start_s + self._hardware(start_s).capture_s)
         self._looked(target, now_s)
-        return {} if turn_deg is None else {"turn_deg": round(turn_deg, 1)}
+        return UNSET if turn_deg is None else round(turn_deg, 1)
 
     def _shot(self, task: Task, start_s: float) -> Shot:
         target, start_s = task.target, round(start_s, 3)
@@ -346,7 +363,7 @@ class Processor:
             return None
         lineage = merge_lineages(label.lineage for label in labels)
         if lineage is None:
-            self._owner.drop(task, "mixed_lineage")
+            self._owner.drop(task, MixedLineage)
             return None
         input_mb, booked_s = sum(label.output_mb for label in labels), task.end_s - task.start_s
         if not self._can_hold(task, input_mb):
@@ -374,14 +391,12 @@ class Processor:
             if not self._owner.passes_cloud_limit(task, inputs[0]):
                 return
             attempts = {source.step: source.attempt for source in task.inputs}
-            self._owner.made(
-                task, data, size_mb, lineage, "computed", start=execution.start_s, inputs=attempts
-            )
+            output = task.output
+            event = Computed(output.job, output.step, output.attempt, execution.start_s, attempts)
+            self._owner.made(task, data, size_mb, lineage, event)
             if execution.stalled:
-                output, about = task.output, [self._host.name]
-                self._host.log(
-                    "failure", kind="step_suspended", about=about, jobs=[output.job], step=output.step
-                )
+                about = [self._host.name]
+                self._host.log(StepSuspended(about, [output.job], output.step))
 
         return self._supply.draw(execution, finish)
 

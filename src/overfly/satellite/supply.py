@@ -13,6 +13,10 @@ import dataclasses
 from collections.abc import Callable, Iterable
 from typing import Protocol
 
+from msgspec import UNSET, UnsetType
+
+from overfly.model.events.failures import BatteryLow, TaskFailure
+from overfly.model.events.jobs import Abandoned, Drawing, Work
 from overfly.model.jobs.plan import Task
 from overfly.model.messaging.messages import ON_TIME_S
 from overfly.model.ports import Host
@@ -54,7 +58,7 @@ class Consumer(Protocol):
     def report_charge(self) -> None:
         """Send telemetry soon."""
 
-    def give_up(self, execution: Execution, kind: str, detail: str) -> None:
+    def give_up(self, execution: Execution, kind: type[TaskFailure], detail: str) -> None:
         """Stop a task, for good, and log a `failure` event of the given `kind`."""
 
     def note_slowness(self, execution: Execution) -> None:
@@ -82,9 +86,8 @@ class Supply:
             return not execution.needs_a_slot
         if not (is_borne := battery.can_bear(load)) and task not in self._refused:
             self._refused = {task, *self._refused.intersection(waiting())}
-            about, output = [self._host.name], task.output
-            named = {"jobs": [output.job], "step": output.step, "detail": battery.doubt()}
-            self._host.log("failure", kind="battery_low", about=about, **named)
+            output = task.output
+            self._host.log(BatteryLow([self._host.name], [output.job], output.step, battery.doubt()))
         return is_borne
 
     def draw(self, execution: Execution, finish: Callable[[], None]) -> Callable[[], None]:
@@ -100,7 +103,7 @@ class Supply:
         load = self._loads[execution] = _first_load(battery, execution, of_its_job)
         load.is_open, load.is_booked = True, _is_in_slot(execution)
         battery.take(load)
-        self._log("drawing", execution, load.end_s)
+        self._log(Drawing, execution, load.end_s)
         if not load.is_booked:
             self._consumer.report_charge()
 
@@ -117,7 +120,7 @@ class Supply:
 
         def ask_again() -> None:
             if load.is_open and extend(self._host.now() + GRANT_S):
-                self._log("drawing", execution, load.end_s)
+                self._log(Drawing, execution, load.end_s)
                 self._host.at(load.end_s, ask_again)
             elif load.is_open:
                 self._cut_short(execution)
@@ -128,7 +131,7 @@ class Supply:
             if is_borne:
                 finish_or_log()
             else:
-                self._log("abandoned", execution, min(load.end_s, self._host.now()))
+                self._log(Abandoned, execution, min(load.end_s, self._host.now()))
                 self._cut_short(execution)
 
         if execution.step:
@@ -153,30 +156,28 @@ class Supply:
     def _cut_short(self, execution: Execution) -> None:
         if execution.step and execution.step.overran.done:
             self._consumer.note_slowness(execution)
-        self._consumer.give_up(execution, "battery_low", self._battery.doubt() if self._battery else "")
+        self._consumer.give_up(execution, BatteryLow, self._battery.doubt() if self._battery else "")
 
     def stop(self, execution: Execution) -> None:
         """Stop paying for a task that will not end, and log it, since no other event shows its time and energy."""
         load, now_s = self._loads.get(execution), self._host.now()
-        self._log("abandoned", execution, min(load.end_s, now_s) if load else now_s)
+        self._log(Abandoned, execution, min(load.end_s, now_s) if load else now_s)
         self._close(execution)
 
     def _log_if_fruitless(self, execution: Execution) -> None:
         if not any(map(self._consumer.has_made, execution.tasks)):
-            self._log("abandoned", execution, self._host.now())
+            self._log(Abandoned, execution, self._host.now())
 
-    def _log(self, event: str, execution: Execution, end_s: float) -> None:
+    def _log(self, event: type[Work], execution: Execution, end_s: float) -> None:
         task = execution.task
         if task.target and not self._battery:
             return  # A step keeps others waiting, but a capture costs only energy.
-        self._host.log(
-            event, job=task.output.job, is_capture=bool(task.target), start=execution.start_s, end=end_s
-        )
+        self._host.log(event(task.output.job, bool(task.target), execution.start_s, end_s))
 
     def _close(self, execution: Execution) -> None:
         if self._battery and (load := self._loads.pop(execution, None)):
             self._battery.close(load, min(load.end_s, self._host.now()))
 
-    def logged(self) -> dict[str, float]:
-        """Return the fields that the event of a finished task has about the battery."""
-        return {"battery_wh": round(self._battery.charge_wh(), 1)} if self._battery else {}
+    def logged_wh(self) -> float | UnsetType:
+        """Return the battery's charge for the event of a finished task."""
+        return round(self._battery.charge_wh(), 1) if self._battery else UNSET

@@ -14,6 +14,7 @@ from collections.abc import Mapping
 
 from overfly.contacts.routes import Router
 from overfly.dtn.store import Store
+from overfly.model.events.failures import RoomTaken
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.messaging.bundles import SourceRoute
 from overfly.model.ports import Host
@@ -55,9 +56,7 @@ class TakenRoom:
             for by, about in takers.items():
                 if (job, by) not in self._named:
                     self._named.add((job, by))
-                    self._host.log(
-                        "failure", kind="room_taken", about=sorted(about), jobs=[job], store=name, by=by
-                    )
+                    self._host.log(RoomTaken(sorted(about), [job], store=name, by=by))
 
     def _causes(self, job: str) -> set[str]:
         """Return the nodes whose faults may keep the job's data here."""

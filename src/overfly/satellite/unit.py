@@ -15,6 +15,7 @@ from functools import partial
 from typing import Protocol
 
 from overfly.dtn.hold_ups import log_hold_up
+from overfly.model.events.failures import SlowStep, StepSuspended
 from overfly.model.future import Future
 from overfly.model.jobs.plan import Output, Task
 from overfly.model.messaging.messages import ON_TIME_S, Command, Run
@@ -268,7 +269,7 @@ class Unit:
     def _log_suspended(self, task: Task) -> None:
         if task.target is None:
             about, output = [self._host.name], task.output
-            self._host.log("failure", kind="step_suspended", about=about, jobs=[output.job], step=output.step)
+            self._host.log(StepSuspended(about, [output.job], output.step))
 
     def _fall_behind(self, task: Task) -> None:
         """Note why a task cannot start now that it is due, unless its command was late or the satellite was frozen."""
@@ -351,7 +352,11 @@ class Unit:
         if jobs := jobs - slow.held_up:
             slow.held_up |= jobs
             log_hold_up(
-                self._host.log, "slow_step", [self._host.name], jobs, slow.task.output, start=slow.start_s
+                self._host.log,
+                partial(SlowStep, start=slow.start_s),
+                [self._host.name],
+                jobs,
+                slow.task.output,
             )
 
     def _await_plug_in(

@@ -19,6 +19,16 @@ from overfly.dtn.index import Held, holdings_of
 from overfly.dtn.proofs import Maker
 from overfly.imaging.registry import BUILT_IN
 from overfly.model.errors import OverflyError, SceneUnreadable
+from overfly.model.events.data import Captured, Computed
+from overfly.model.events.failures import (
+    Cloudy,
+    LargeOutput,
+    OperationFailed,
+    PiecesTooLarge,
+    SlowStep,
+    StoreFull,
+    TaskFailure,
+)
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.identity import JobId
 from overfly.model.jobs.plan import Output, Task, Transfer
@@ -149,7 +159,7 @@ class Worker(Agent):
                 del self._assignments[command.job]
                 self._cancel(command.job)
         assignment = self._assignment(command.job)
-        self.host.log("ordered", job=command.job, revision=command.revision, **assignment.news_in(command))
+        self.host.log(assignment.event_for(command))
         assignment.follow(command)
         assignment.commanded_s = self.host.now()
         self.held_up(command.job)
@@ -257,8 +267,7 @@ class Worker(Agent):
         data: TaskOutput,
         size_mb: float,
         lineage: dict[str, int],
-        event: str,
-        **fields: object,
+        event: Captured | Computed,
     ) -> None:
         output = task.output
         is_oversize = size_mb > task.size_mb * (1 + _ROUNDING)
@@ -267,11 +276,11 @@ class Worker(Agent):
         has_room = self.make_room(output.job, size_mb, task)
         if not has_room or self.fleet.has_outgrown(task.size_mb, size_mb):
             if is_oversize:
-                log_hold_up(self.host.log, "large_output", [self.host.name], [output.job], output)
-            self.drop(task, "pieces_too_large" if has_room else "store_full")
+                log_hold_up(self.host.log, LargeOutput, [self.host.name], [output.job], output)
+            self.drop(task, PiecesTooLarge if has_room else StoreFull)
             return
-        fields |= self._supply.logged()
-        self.host.log(event, job=output.job, step=output.step, attempt=output.attempt, **fields)
+        event.battery_wh = self._supply.logged_wh()
+        self.host.log(event)
         self._assignments[output.job].made[output] = self.host.now()
         count = self.fleet.artifact(task.size_mb).piece_count
         fragments = fragments_for(self.fleet.settings, len(data), count) if isinstance(data, bytes) else 1
@@ -295,9 +304,9 @@ class Worker(Agent):
         self._send_ready(assignment, output)
         self._processors.advance()
 
-    def drop(self, task: Task, kind: str, detail: str = "") -> None:
+    def drop(self, task: Task, kind: type[TaskFailure], detail: str = "") -> None:
         job, step = task.output.job, task.output.step
-        self.host.log("failure", kind=kind, about=[self.host.name], jobs=[job], step=step, detail=detail)
+        self.host.log(kind([self.host.name], [job], step, detail))
         self.forgo(task)
 
     def forgo(self, task: Task) -> None:
@@ -307,7 +316,7 @@ class Worker(Agent):
             unit.pending.pop(task.output, None)
         self.report_setback(job)
 
-    def give_up(self, execution: Execution, kind: str, detail: str) -> None:
+    def give_up(self, execution: Execution, kind: type[TaskFailure], detail: str) -> None:
         for unit in self._units():
             if execution in (unit.running, *unit.overrunning.values()):
                 unit.abandon(execution)
@@ -321,7 +330,9 @@ class Worker(Agent):
         self._assignments[output.job].cut_short_s[output.step] = execution.worked_s * speedup
         if output.job not in execution.held_up:
             about = [self.host.name]
-            log_hold_up(self.host.log, "slow_step", about, [output.job], output, start=execution.start_s)
+            log_hold_up(
+                self.host.log, partial(SlowStep, start=execution.start_s), about, [output.job], output
+            )
 
     def has_made(self, task: Task) -> bool:
         return task.output in self._assignments[task.output.job].made
@@ -343,7 +354,7 @@ class Worker(Agent):
         self._assignments[task.output.job].errors.append(
             StepError(task.output, why[:ERROR_CHARACTERS], may_pass)
         )
-        self.drop(task, "operation_failed", why[:LOGGED_CHARACTERS])
+        self.drop(task, OperationFailed, why[:LOGGED_CHARACTERS])
 
     def passes_cloud_limit(self, task: Task, capture: bytes) -> bool:
         limit = self._command_of(task).cloud_limits.get(task.output.step)
@@ -354,8 +365,8 @@ class Worker(Agent):
             self.failed(task, error)
             return False
         [source], job = task.inputs, task.output.job
-        assignment, found = self._assignments[job], {"step": source.step, "attempt": source.attempt}
-        self.host.log("failure", kind="cloudy", about=[], jobs=[job], **found, cloud_percent=percent)
+        assignment = self._assignments[job]
+        self.host.log(Cloudy([], [job], source.step, source.attempt, percent))
         assignment.cloudy[source] = percent
         assignment.dropped.add(task.output)
         if self._eviction.is_only_here(source, assignment):

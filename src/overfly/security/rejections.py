@@ -4,6 +4,9 @@ import time
 from collections import Counter
 from collections.abc import Callable
 
+from overfly.model.events.event import Log
+from overfly.model.events.fleet import Rejected
+
 LINES_A_MINUTE = 60
 """The most rejections that are logged in a minute for each service.
 
@@ -12,7 +15,7 @@ Further rejections are counted, and the next line says how many there were.
 
 
 class Rejections:
-    def __init__(self, log: Callable[..., None], wall: Callable[[], float] = time.monotonic) -> None:
+    def __init__(self, log: Log, wall: Callable[[], float] = time.monotonic) -> None:
         self._log, self._wall = log, wall
         self._minute = -1
         self._logged: Counter[str] = Counter()
@@ -26,6 +29,4 @@ class Rejections:
             self._unlogged[service] += 1
             return
         self._logged[service] += 1
-        self._log(
-            "rejected", service=service, caller=caller, why=why[:200], unlogged=self._unlogged.pop(service, 0)
-        )
+        self._log(Rejected(service, caller, why=why[:200], unlogged=self._unlogged.pop(service, 0)))

@@ -12,6 +12,8 @@ from overfly.dtn.proofs import Warrantor
 from overfly.ground.network.inbox import Inbox, Report
 from overfly.ground.network.messages import Message
 from overfly.ground.station import StationCore
+from overfly.model.events.event import Event
+from overfly.model.events.fleet import Rejected
 from overfly.model.fleets.almanac import Almanac
 from overfly.model.fleets.contact import Contact
 from overfly.model.fleets.file_description import FileDescription
@@ -132,8 +134,8 @@ class Machine:
     def at(self, time_s: float, callback: Callable[[], None]) -> None:
         self._timeline.at(time_s, partial(self.call, callback))
 
-    def log(self, event: str, **fields: object) -> None:
-        self._events.write(self._timeline.now_s, self.name, event, fields)
+    def log(self, event: Event) -> None:
+        self._events.write(self._timeline.now_s, self.name, *event.line())
 
     @contextmanager
     def logging_together(self) -> Iterator[None]:
@@ -147,7 +149,7 @@ class Machine:
             log.write(*event)
 
     def reject(self, service: str, caller: str, why: str) -> None:
-        self.log("rejected", service=service, caller=caller, why=why)
+        self.log(Rejected(service, caller, why))
 
     def room(self) -> Room:
         return Room(math.inf, math.inf)

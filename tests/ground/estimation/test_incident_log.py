@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from overfly.ground.estimation.incidents import MAX_DOUBT_S, IncidentLog
+from overfly.model.events.event import Event
 from overfly.model.messaging.messages import MissedContact
 from tests.ground.one_job import CAMERA, FLEET, MERGER, OTHER, RELAY, WITNESS, Ground, HandClock
 
@@ -20,7 +21,8 @@ class Logged:
     def now(self) -> float:
         return self.clock.now_s
 
-    def log(self, event: str, **fields: Any) -> None:
+    def log(self, logged: Event) -> None:
+        event, fields = logged.line()
         self.events += [fields] * (event == "incident")
 
 

@@ -16,5 +16,5 @@ def test_a_leader_that_was_away_when_the_product_was_due_names_the_faulty_site(w
     job.state.term.since_s = back_s if was_away else 0
     job.at(back_s + 1000)
     job.on(NodeChanged(MERGER))
-    [failure] = [action for action in job.actions if isinstance(action, LogFailure)]
+    [failure] = [action.failure for action in job.actions if isinstance(action, LogFailure)]
     assert MERGER in failure.about and (SITE in failure.about) == was_away

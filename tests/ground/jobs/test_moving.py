@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from overfly.ground.jobs.actions import SendToSatellite
 from overfly.ground.jobs.events import CancelRequested, Moved, Started, TimerFired
+from overfly.model.events.jobs import Replanned
 from overfly.model.jobs.plan import CommandRoute, Hop
 from overfly.model.messaging.messages import (
     Holding,
@@ -32,7 +33,7 @@ def test_a_move_is_saved_before_it_is_told_and_is_no_setback() -> None:
         "command to merger",
         "timer 250",
     ]
-    assert job.actions[0].fields == {"about": [], "revision": 2, "cause": "moved"}
+    assert job.actions[0].event == Replanned(job.controller.record.key, [], revision=2, cause="moved")
     command = next(a.telecommand.command for a in job.actions if isinstance(a, SendToSatellite))
     assert (command.is_repaired, command.booked_s) == (False, {"change": 50})
     assert (job.controller.record.expected_s, job.controller.record.setback) == (1030, None)

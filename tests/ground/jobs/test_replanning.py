@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from overfly.ground.jobs import events
 from overfly.ground.jobs.actions import Log, RequestPlan, Terms
 from overfly.ground.jobs.events import NodeChanged, OutageAnnounced, Started
+from overfly.model.events.jobs import Booked
 from overfly.model.jobs.history import Revision
 from overfly.model.jobs.plan import Copy, Output
 from overfly.model.jobs.refusals import Obstacle, Refusal
@@ -45,7 +46,7 @@ def test_a_new_leader_logs_whom_the_repair_that_it_takes_over_was_made_to_avoid(
     before = repaired().controller
     job = Transcript(before.record, before.live)
     assert job.on(Started(is_inherited=True))[0] == "log booked"
-    assert job.actions[0].fields["about"] == (CAMERA,)
+    assert job.actions[0].event.about == (CAMERA,)
 
 
 def test_a_broken_plan_is_repaired_and_no_command_leaves_before_the_repair_is_saved() -> None:
@@ -132,7 +133,7 @@ def test_a_new_leader_does_not_log_the_storage_of_a_stalled_job_as_a_plan() -> N
     job = Transcript(stalled.controller.record, stalled.controller.live)
     job.at(PLAN.delivery_s + 1000)
     job.on(Started(is_inherited=True))
-    booked = [action.fields for action in job.actions if isinstance(action, Log) and action.event == "booked"]
+    booked = [a.event.line()[1] for a in job.actions if isinstance(a, Log) and isinstance(a.event, Booked)]
     assert all(fields["revision"] == 1 or fields["expected_s"] >= job.clock.now_s for fields in booked)
 
 

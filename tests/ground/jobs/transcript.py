@@ -149,11 +149,10 @@ def recapture(revision: int, delay_s: float) -> Plan:
 def _in_words(action: act.Action) -> str:
     match action:
         case act.Log():
-            return f"log {action.event}"
-        case act.LogFailure():
-            return (
-                f"failure {action.kind}: {', '.join(sorted(_ROLES.get(node, node) for node in action.about))}"
-            )
+            return f"log {action.event.tag()}"
+        case act.LogFailure(failure=failure):
+            about = ", ".join(sorted(_ROLES.get(node, node) for node in failure.about))
+            return f"failure {failure.tag()}: {about}"
         case act.SendToSatellite(satellite, telecommand):
             return f"{_ORDERS[type(telecommand)]} to {_ROLES[satellite]}"
         case act.SendToStation():

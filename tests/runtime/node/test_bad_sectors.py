@@ -12,6 +12,7 @@ import pytest
 
 from overfly.dtn.store import Store
 from overfly.model.errors import InputError
+from overfly.model.events.event import Event
 from overfly.model.identity import JobId
 from overfly.model.inventory import Damaged
 from overfly.model.jobs.plan import Output
@@ -155,7 +156,7 @@ class Node:
     def at(self, time_s: float, callback: object) -> None:
         pass
 
-    def log(self, event: str, **fields: object) -> None:
+    def log(self, event: Event) -> None:
         pass
 
     def store(self) -> Store:

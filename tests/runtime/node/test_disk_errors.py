@@ -13,6 +13,7 @@ from unittest.mock import MagicMock, Mock
 
 import pytest
 
+from overfly.model.events.jobs import Refused
 from overfly.runtime.node import ports
 from overfly.runtime.node.database import BLOBS
 from overfly.runtime.node.disk import LARGE_BYTES
@@ -37,7 +38,7 @@ def test_an_event_that_cannot_be_written_ends_the_node(
     host: ports.ProcessHost, capsys: pytest.CaptureFixture[str]
 ) -> None:
     with pytest.raises(SystemExit, match=str(os.EX_IOERR)):
-        host.log("refused", job="a")
+        host.log(Refused("a", "routine", "no room"))
     assert capsys.readouterr().err == f"north restarts, since its disk fails: {FULL}.\n"
 
 
@@ -63,7 +64,7 @@ def test_any_other_error_is_still_a_crash(
     monkeypatch.setattr(host, "log", log := Mock())
     with pytest.raises(SystemExit, match=r"^1$"):
         host.crash(bug)
-    assert "north crashed" in capsys.readouterr().err and log.call_args.kwargs["kind"] == "crash"
+    assert "north crashed" in capsys.readouterr().err and log.call_args.args[0].tag() == "crash"
 
 
 def test_a_disk_that_has_gone_has_no_room(host: ports.ProcessHost, tmp_path: Path) -> None:

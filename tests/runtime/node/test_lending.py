@@ -14,6 +14,7 @@ import uvloop
 
 from overfly.aio.bridge import awaited
 from overfly.model.errors import Unavailable
+from overfly.model.events.event import Event
 from overfly.model.jobs.plan import Plan, Reservations
 from overfly.model.jobs.refusals import Refusal
 from overfly.runtime.layout import lay_out_locally
@@ -42,8 +43,8 @@ class Site:
     async def replicas(self) -> set[Plan | Refusal]:
         return {(await awaited(answer)).answer for answer in [self.pool.plan(request("k")) for _ in range(9)]}
 
-    def _log(self, event: str, **_: object) -> None:
-        self.events.append(event)
+    def _log(self, event: Event) -> None:
+        self.events.append(event.line()[0])
 
 
 class Hosts:
@@ -56,7 +57,7 @@ class Hosts:
         networks = []
         for name in self.sites:
             identity = copy.copy(identity_of(name))
-            identity.reject = Rejections(lambda _, why, **__: self.rejected.append(why))
+            identity.reject = Rejections(lambda event: self.rejected.append(event.why))
             networks.append(Terrestrial(name, addresses, lambda *_: False, identity, self.sites))
         self.first, self.second = (Site(network, fork_server) for network in networks[:2])
         self.lent = PlannerPool(fork_server, lambda *_, **__: None, lambda: None)

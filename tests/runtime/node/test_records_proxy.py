@@ -8,6 +8,7 @@ import uvloop
 
 from overfly.aio.bridge import awaited
 from overfly.model.errors import Unavailable
+from overfly.model.events.sites import EtcdIdle
 from overfly.model.future import Future
 from overfly.model.ports import Entry
 from overfly.runtime.node import records_proxy
@@ -19,16 +20,16 @@ def test_a_call_ends_as_the_api_process_says_or_fails_if_it_is_stuck(monkeypatch
     async def scenario() -> None:
         near, far = [await asyncio.open_unix_connection(sock=end) for end in socket.socketpair()]
         site, server, records, events = RecordsProxy(near), RecordsServer(far), MemoryRecords(), []
-        listening = asyncio.create_task(site.run(lambda event, **fields: events.append((event, fields))))
+        listening = asyncio.create_task(site.run(lambda event: events.append(event.line())))
         records.entries["k"] = Entry("k", b"v", 7)
         with monkeypatch.context() as patch, pytest.raises(Unavailable, match="API process"):
             patch.setattr(records_proxy, "TIMEOUT_WALL_S", 0.01)
             await awaited(site.get("answered too late"))
 
         answering = asyncio.create_task(server.run(records))
-        server.log("etcd_idle", term=3)
+        server.log(EtcdIdle(generation=1, term=3, index=9))
         assert await awaited(site.get_many(["k", "none"])) == [Entry("k", b"v", 7), None]
-        assert events == [("etcd_idle", {"term": 3})]
+        assert events == [("etcd_idle", {"generation": 1, "term": 3, "index": 9})]
         revision = await awaited(site.commit({"k": 7}, {"new": b"w"}))
         assert revision is not None and await awaited(site.get("new")) == Entry("new", b"w", revision)
         with monkeypatch.context() as patch:

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import uvloop
 
+from overfly.model.events.event import Event
 from overfly.model.fleets.almanac import FIRST_VERSION
 from overfly.model.fleets.contact import Contact
 from overfly.model.fleets.fleet import Fleet
@@ -99,7 +100,8 @@ class Listener:
     def timed(self, contact: Contact, rate_share: float) -> None:
         self.rate_shares.append(rate_share)
 
-    def log(self, event: str, **fields: object) -> None:
+    def log(self, logged: Event) -> None:
+        event, fields = logged.line()
         self.failures.append({"event": event, **fields})
 
 

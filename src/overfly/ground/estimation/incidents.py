@@ -15,7 +15,10 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from msgspec.structs import asdict
+
 from overfly.ground.estimation.fleet_state import FleetState
+from overfly.model.events.fleet import IncidentChanged
 from overfly.model.messaging.messages import MissedContact
 from overfly.model.operations.incident import Failure, Incident, Incidents, State
 from overfly.model.ports import Host
@@ -241,9 +244,9 @@ class IncidentLog:
                 self._open_unexplained(sign)
         self._taken = Counter(sign.failure.witness for sign in self._unexplained)
         for case in self._unlogged:
-            incident, jobs = case.incident(), list(case.jobs)[case.logged_jobs :]
-            fields = {name: getattr(incident, name) for name in Incident.__struct_fields__}
-            self._host.log("incident", **fields | {"jobs": jobs}, is_new=case.is_new)
+            fields = asdict(case.incident())
+            fields["jobs"] = list(case.jobs)[case.logged_jobs :]
+            self._host.log(IncidentChanged(**fields, is_new=case.is_new))
             case.logged_jobs, case.is_new = len(case.jobs), False
         self._unlogged.clear()
 

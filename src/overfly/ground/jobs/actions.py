@@ -7,7 +7,9 @@ from msgspec import Struct
 
 from overfly.ground.network.messages import Message
 from overfly.ground.records.schema import LiveJob
-from overfly.model.jobs.history import Cause, JobHistory, Repair
+from overfly.model.events.event import Event
+from overfly.model.events.failures import Failure
+from overfly.model.jobs.history import Cause, JobHistory
 from overfly.model.jobs.job import JobRecord
 from overfly.model.jobs.plan import CommandRoute, Plan, Progress
 from overfly.model.messaging.messages import Telecommand
@@ -16,24 +18,7 @@ from overfly.model.messaging.messages import Telecommand
 class Log(Struct):
     """Write an event about this job to the event log."""
 
-    event: str
-    fields: dict[str, object]
-
-
-SetbackKind = (
-    Repair
-    | Literal[
-        "plan_slipped",
-        "admission_held_up",
-        "admission_in_doubt",
-        "delivery_held_up",
-        "plug_in_failed",
-        "room_taken",
-        "orbit_changed",
-        "pass_denied",
-    ]
-)
-"""The kinds of `failure` event that ground control logs for a job. `setbacks.py` says when."""
+    event: Event
 
 
 class DoubtCopies(Struct):
@@ -43,11 +28,9 @@ class DoubtCopies(Struct):
 
 
 class LogFailure(Struct):
-    """Log that a failure of these nodes has set the job back."""
+    """Log that a failure has set the job back. `setbacks.py` says when."""
 
-    kind: SetbackKind
-    about: list[str]
-    fields: dict[str, object] = {}
+    failure: Failure
 
 
 class SendToSatellite(Struct):

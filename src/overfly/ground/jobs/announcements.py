@@ -5,6 +5,8 @@ If a leader dies before it has done that, the next one repeats it.
 
 import math
 
+from msgspec import UNSET, UnsetType
+
 from overfly.ground.estimation.booked_room import booked_room_mb
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry
@@ -12,7 +14,8 @@ from overfly.ground.jobs import actions as act
 from overfly.ground.jobs.commands import Commands
 from overfly.ground.network.messages import Ended
 from overfly.ground.records.schema import LiveJob
-from overfly.ground.repeats import end_fields
+from overfly.ground.repeats import end_event
+from overfly.model.events.jobs import Booked
 from overfly.model.jobs.job import JobRecord
 from overfly.model.jobs.plan import Plan
 from overfly.model.messaging.messages import (
@@ -33,27 +36,27 @@ class Announcements:
     def plan(self, record: JobRecord, live: LiveJob, *, is_inherited: bool = False) -> None:
         """Log a plan that is in the records, and send its commands. An inherited one has lost its reserved routes."""
         plan, fleet = live.plan, self._state.fleet
-        nodes = sorted(plan.nodes())
-        fields: dict[str, object] = {
-            "nodes": nodes,
-            "owner": record.owner,
-            "submitted_s": record.submitted_s,
-            "era": record.era,
-            "revision": plan.revision,
-            "expected_s": plan.delivery_s,
-            "likely_by_s": record.likely_by_s,
-            "spans": plan.spans(live.revisions[-1].at_s),
-            "passes": plan.passes(fleet),
-            "room_mb": booked_room_mb(plan, fleet),
-            **({"uplink_s": plan.uplink_s} if plan.uplink_s else {}),
-            **_chosen_start(record, live),
-        }
+        booked = Booked(
+            record.key,
+            nodes=sorted(plan.nodes()),
+            owner=record.owner,
+            submitted_s=record.submitted_s,
+            era=record.era,
+            revision=plan.revision,
+            expected_s=plan.delivery_s,
+            likely_by_s=record.likely_by_s,
+            spans=plan.spans(live.revisions[-1].at_s),
+            passes=plan.passes(fleet),
+            room_mb=booked_room_mb(plan, fleet),
+            uplink_s=plan.uplink_s or UNSET,
+            start_s=_chosen_start_s(record, live),
+        )
         if is_inherited and (about := live.revisions[-1].about):
             # The leader that saved this repair may have stopped before it logged `replanned`.
-            fields["about"] = about
+            booked.about = about
         # A later revision has only extended storage, and its plan was logged before that.
         if plan.revision == live.revisions[-1].revision:
-            self._actions.append(act.Log("booked", fields))
+            self._actions.append(act.Log(booked))
         # Commands that are held back are sent by whichever site leads by then.
         senders = fleet.sites if plan.uplink_s else (live.planned_by,)
         self._telemetry.command_paths[plan.revision] = {
@@ -65,8 +68,7 @@ class Announcements:
     def end(self, record: JobRecord, live: LiveJob) -> float:
         """Log the job's end, and tell every node that may hold its data. Return when the last satellite will know."""
         state, plan, delivery = self._state, live.plan, record.delivery
-        fields = end_fields(record) | (_chosen_start(record, live) if delivery else {})
-        self._actions += act.Log(record.status, fields), act.AnswerCancellations()
+        self._actions += act.Log(end_event(record, _chosen_start_s(record, live))), act.AnswerCancellations()
         holders = {*self._commands.latest, *self._telemetry.satellites, *(copy.node for copy in plan.copies)}
         holders.update(transfer.destination for transfer in plan.transfers)
         working = sorted(holders & state.fleet.working_stations)
@@ -99,6 +101,6 @@ def drained_s(plan: Plan, told_s: float) -> float:
     return min(max([told_s, *under_way_s]), last_s)
 
 
-def _chosen_start(record: JobRecord, live: LiveJob) -> dict[str, object]:
+def _chosen_start_s(record: JobRecord, live: LiveJob) -> float | UnsetType:
     """Return the job's start as a field of an event, if ground control has put it off."""
-    return {"start_s": record.start_s} if live.waits_for_captures else {}
+    return record.start_s if live.waits_for_captures else UNSET

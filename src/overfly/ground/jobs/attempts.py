@@ -6,6 +6,7 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.actions import Log
 from overfly.ground.jobs.revival import Revival
+from overfly.model.events.data import Superseded
 from overfly.model.jobs.plan import Output, Plan, Task
 from overfly.model.messaging.messages import Report
 
@@ -55,7 +56,7 @@ class Attempts:
         self.replaced.difference_update(outputs)
         self.superseded.update(outputs)
         self.revival.forget(outputs)
-        return [Log("superseded", {"step": output.step, "attempt": output.attempt}) for output in outputs]
+        return [Log(Superseded(output.job, output.step, output.attempt)) for output in outputs]
 
     def reported(self, report: Report, plan: Plan) -> None:
         """Take note of attempts that an earlier leader replaced. Only their holders' reports tell of those.

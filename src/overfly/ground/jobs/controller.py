@@ -13,6 +13,7 @@ import math
 from collections.abc import Iterator
 from contextlib import contextmanager
 from enum import Enum, auto
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -43,6 +44,8 @@ from overfly.ground.jobs.strays import StrayFragments
 from overfly.ground.network.messages import StationReport
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.uplink import CommandRouter
+from overfly.model.events.failures import LostBooking, OrbitChanged, PassDenied, PlugInFailed
+from overfly.model.events.jobs import Parked, Replanned
 from overfly.model.jobs.history import Cause
 from overfly.model.jobs.job import JobRecord
 from overfly.model.jobs.plan import Plan, PlanRequest
@@ -319,13 +322,13 @@ class JobController:
     def _notice_orbit_losses(self) -> bool:
         """Log what a new version or a denial has taken from the plan, and see to it. Return whether there is any."""
         state, plan = self._fleet_state, self.live.plan
-        found: dict[act.SetbackKind, OrbitLosses] = {
-            "orbit_changed": state.orbits.losses(plan),
-            "pass_denied": state.denied.losses(plan),
+        found: dict[type[LostBooking], OrbitLosses] = {
+            OrbitChanged: state.orbits.losses(plan),
+            PassDenied: state.denied.losses(plan),
         }
         found = {kind: losses for kind, losses in found.items() if losses.about}
         for kind, losses in found.items():
-            self._setbacks.log(kind, losses.about, self.live, lost=losses.for_log())
+            self._setbacks.log(partial(kind, lost=losses.for_log()), losses.about, self.live)
             self._commands.reroute(losses.commands)
             self._reviews.is_wanted = self._reviews.has_lost_for_good = True
         if loses_a_node := not self._fleet_state.fleet.leaving.keys().isdisjoint(self.live.relied_on):
@@ -373,7 +376,7 @@ class JobController:
             self._collect()
         elif errors:
             node, error = next(iter(errors.items()))
-            self._setbacks.log("plug_in_failed", [node], self.live)
+            self._setbacks.log(PlugInFailed, [node], self.live)
             self._fail(failures.reason(failures.StepFailed(error)))
         else:
             self._collection.leave_off()
@@ -441,7 +444,7 @@ class JobController:
                 return self._wait()  # The product is on the ground, and gets to its sites in idle time.
             is_waiting = self._replanner.is_stalled and not isinstance(decision, GiveUp)
             if is_waiting and plan and plan.retry_after_s is not None:
-                self._actions.append(act.Log("parked", {"reason": plan.reason, "for_s": plan.retry_after_s}))
+                self._actions.append(act.Log(Parked(self.record.key, plan.reason, plan.retry_after_s)))
             return self._decide(decision)
         if asked:
             self._replanner.planned(asked, live)
@@ -469,7 +472,7 @@ class JobController:
             return self._follow()
         cause, self._errors = self.live.revisions[-1].cause, 0
         self._actions.append(
-            act.Log("replanned", {"about": self._replanner.blamed, "revision": plan.revision, "cause": cause})
+            act.Log(Replanned(self.record.key, self._replanner.blamed, plan.revision, cause))
         )
         self._announce.plan(self.record, self.live)
         self._reviews.check_outages(plan)

@@ -20,6 +20,7 @@ A job is *stalled* while it has no repair, and *parked* if that is because the f
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -39,6 +40,7 @@ from overfly.ground.jobs.setbacks import Setbacks
 from overfly.ground.jobs.settling import Settling
 from overfly.ground.jobs.suspects import SAFE_MARGIN_S
 from overfly.ground.records.schema import LiveJob
+from overfly.model.events.failures import CopyLost, PlanBroken, RoomTaken
 from overfly.model.jobs.history import Repair
 from overfly.model.jobs.job import JobRecord
 from overfly.model.jobs.plan import Output
@@ -177,7 +179,7 @@ class Replanner:
         blamed = JobEstimate(self._state, live.plan, self._telemetry).blamed()
         self.blamed = sorted(blamed & self._state.detector.down.keys())
         if self.blamed:
-            self._setbacks.log("plan_broken", self.blamed, live)
+            self._setbacks.log(PlanBroken, self.blamed, live)
         return RequestPlan("cloudy", self.blamed, Terms(live.plan, self._retakes.by_s(record, live)))
 
     def _if_broken(self, record: JobRecord, live: LiveJob) -> Decision:
@@ -209,7 +211,7 @@ class Replanner:
             self._setbacks.doubt(self.blamed)
             return request.on(Terms(live.plan, _safely_by_s(record, live)))
         if not causes or not causes <= self._state.losses(live.plan).about:
-            self._setbacks.notice_break(cause, self.blamed, estimate, live)
+            self._setbacks.notice_break(PlanBroken if is_delayed else CopyLost, self.blamed, estimate, live)
             if self._setbacks.suspects.take_turn_to_listen(estimate, live):
                 self._reviews.wait(SKEW_S, then_review=True)
                 return None
@@ -280,7 +282,7 @@ class Replanner:
         self._reviews.rooms_taken, blamed = {}, set[str]()
         for word in words:
             for by, about in word.takers.items():
-                self._setbacks.log("room_taken", about, live, store=word.store, by=by)
+                self._setbacks.log(partial(RoomTaken, store=word.store, by=by), about, live)
                 blamed.update(about)
         by_s = max(record.due_s - live.unseen_s, live.plan.delivery_s)
         terms = Terms(live.plan, by_s, full_s={word.store: word.from_s for word in words})
@@ -336,7 +338,7 @@ class Replanner:
         self.blamed = sorted(self._requests.planned_around.union(asked.about))
         if len(self.blamed) > len(asked.about):  # Once the plan is repaired, no review could find these.
             estimate = JobEstimate(self._state, live.plan, self._telemetry)
-            self._setbacks.notice_break("plan_broken", self.blamed, estimate, live)
+            self._setbacks.notice_break(PlanBroken, self.blamed, estimate, live)
         if asked.cause not in ("outage", "improved"):
             self._stall = _Stall()
 

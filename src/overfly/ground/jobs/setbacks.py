@@ -9,17 +9,28 @@ Nobody is blamed for mere lateness. The node at which a step or a contact was sl
 While a piece may be either late or lost, `suspects.py` decides.
 """
 
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
+from functools import partial
+
+from msgspec.structs import astuple
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.job_estimate import JobEstimate
 from overfly.ground.estimation.telemetry import JobTelemetry
-from overfly.ground.jobs.actions import Action, DoubtCopies, LogFailure, SetbackKind
+from overfly.ground.jobs.actions import Action, DoubtCopies, LogFailure
 from overfly.ground.jobs.failures import Cause, Oversize
 from overfly.ground.jobs.suspects import SAFE_MARGIN_S, Suspects
 from overfly.ground.network.stations import sites_for_pieces
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.workers import shards_wanted
+from overfly.model.events.failures import (
+    AdmissionHeldUp,
+    AdmissionInDoubt,
+    DeliveryHeldUp,
+    Failure,
+    PlanBroken,
+    PlanSlipped,
+)
 from overfly.model.jobs.job import JobRecord
 from overfly.model.jobs.plan import Output
 from overfly.model.messaging.messages import SKEW_S
@@ -30,6 +41,10 @@ SLIP_S = 40
 """
 SLIP_WALL_S = 0.3
 """A wait on the ground up to this long is not logged, since healthy computers and networks can take that long."""
+
+
+SetbackKind = Callable[[list[str], list[str]], Failure]
+"""Makes a failure from its nodes and its jobs."""
 
 
 class Setbacks:
@@ -47,23 +62,27 @@ class Setbacks:
         self.was_admitted_late = False
         """Whether this leader has logged that the job's admission was held up."""
         self.suspects = Suspects(state, telemetry, record, live)
-        self._logged: set[tuple[int, SetbackKind, frozenset[str]]] = set()
+        self._logged: set[tuple[int, str, frozenset[str]]] = set()
         self._frozen_s, self._woke_s = self._state.frozen_s, 0.0
         self._down_since_s: float | None = None
 
-    def log(self, kind: SetbackKind, about: Collection[str], live: LiveJob, **fields: object) -> None:
+    def log(self, kind: SetbackKind, about: Collection[str], live: LiveJob) -> None:
         """Log that the nodes in `about` have set the job back.
 
         An identical entry is logged only once per plan revision.
         """
-        entry = live.plan.revision, kind, frozenset(map(str, fields.values() or about))
+        failure = kind(sorted(about), [self._key])
+        _, _, *details = astuple(failure)
+        entry = live.plan.revision, failure.tag(), frozenset(map(str, details or about))
         self.suspects.forget(about)
         if entry not in self._logged:
             self._logged.add(entry)
-            self._actions.append(LogFailure(kind, sorted(about), fields))
+            self._actions.append(LogFailure(failure))
             self._state.notes.blame(about)
             nodes = ", ".join(sorted(about)) or "no known node"
-            self.latest = f"{kind} about {nodes}, logged by {self._state.site} at {self._state.now_s:.0f} s"
+            self.latest = (
+                f"{failure.tag()} about {nodes}, logged by {self._state.site} at {self._state.now_s:.0f} s"
+            )
 
     def notice_break(
         self, kind: SetbackKind, about: Collection[str], estimate: JobEstimate, live: LiveJob
@@ -96,7 +115,7 @@ class Setbacks:
 
     def review_suspects(self, live: LiveJob, *, is_failing: bool = False) -> None:
         if nodes := self.suspects.to_blame(is_last_chance=is_failing):
-            self.log("plan_broken", nodes, live)
+            self.log(PlanBroken, nodes, live)
 
     def causes(self, estimate: JobEstimate, live: LiveJob, short: Collection[Output] = ()) -> set[str]:
         """Return the nodes to blame for the plan's breaks, for missed contacts, and for outputs `short` of a copy."""
@@ -130,7 +149,7 @@ class Setbacks:
     def notice_slip(self, estimate: JobEstimate, live: LiveJob) -> None:
         """Log a setback if the product is expected late, but by too little to be worth a repair."""
         if estimate.delivery_s > live.plan.delivery_s + SLIP_S and (about := self.causes(estimate, live)):
-            self.notice_break("plan_slipped", about, estimate, live)
+            self.notice_break(PlanSlipped, about, estimate, live)
 
     def notice_late_admission(self, record: JobRecord, live: LiveJob) -> None:
         """Log a setback if faults at sites may have delayed the job's submission enough to put its deadline at risk.
@@ -142,9 +161,9 @@ class Setbacks:
         if live.held_up_by and is_at_risk:
             self.was_admitted_late = True
             if live.is_wait_guessed:
-                self.log("admission_in_doubt", live.held_up_by, live, up_to_s=round(live.unseen_s, 1))
+                self.log(partial(AdmissionInDoubt, up_to_s=round(live.unseen_s, 1)), live.held_up_by, live)
             else:
-                self.log("admission_held_up", live.held_up_by, live)
+                self.log(AdmissionHeldUp, live.held_up_by, live)
 
     def notice_wait_on_ground(self, live: LiveJob, *, is_on_ground: bool) -> None:
         """Log a setback if the product is on the ground (`is_on_ground`) but its delivery is overdue."""
@@ -168,11 +187,11 @@ class Setbacks:
             # A leader that is only just back has not waited for the stations. They have waited for it.
             if now_s > max(self._woke_s, state.term.since_s) + state.wall(SILENT_WALL_S):
                 about.update(holders.product_keepers(), sites)
-            self.log("delivery_held_up", about, live)
+            self.log(DeliveryHeldUp, about, live)
 
     def notice_wait_for_log(self, record: JobRecord, live: LiveJob) -> None:
         """Log a setback if a delivery is logged long after it was saved, since clients may have had to wait."""
         state, accepted_s = self._state, record.ended_s or 0
         if self._state.now_s > accepted_s + max(SLIP_S, state.wall(SLIP_WALL_S)):
             about = state.troubled_since(frozenset(), accepted_s) | state.sites
-            self.log("delivery_held_up", about, live)
+            self.log(DeliveryHeldUp, about, live)

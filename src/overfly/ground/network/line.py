@@ -29,6 +29,7 @@ from overfly.dtn.hold_ups import log_hold_up
 from overfly.ground.network import messages as msg
 from overfly.ground.network.line_queue import Crossing, LineQueue, Queued
 from overfly.ground.network.messages import TURN_S, Slot
+from overfly.model.events.failures import LargeOutput
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.jobs.plan import Output
 from overfly.model.messaging.bundles import DataBundle
@@ -182,7 +183,7 @@ class Backhaul:
         if (bundle := queued.crossing.bundle) and queued.slot:
             job, name = bundle.piece.output.job, self._host.name
             if oversize := self._to_blame(queued):
-                log_hold_up(self._host.log, "large_output", [name], [job], oversize)
+                log_hold_up(self._host.log, LargeOutput, [name], [job], oversize)
             elif queued.crossing.peer in self._pushed:
                 self._tell(queued.crossing.peer, msg.SlotLost(name, job, queued.slot.start_s))
         self.queue.take_slot_from(queued)
@@ -304,7 +305,7 @@ class Backhaul:
         host, overrun = self._host, self._overrun_in
         if overrun and overrun.has_pushed(lost.start_s, host.now()):
             log_hold_up(
-                host.log, "large_output", [host.name], [lost.job], overrun.output, sender=overrun.sender
+                host.log, partial(LargeOutput, sender=overrun.sender), [host.name], [lost.job], overrun.output
             )
 
     def _catch_up_s(self) -> float:

@@ -19,6 +19,7 @@ from overfly.ground.network.messages import TURN_S, Fetch, Purpose
 from overfly.ground.products.descriptions import UNREADABLE
 from overfly.ground.products.parts import may_be_part
 from overfly.ground.products.stalls import Stalls
+from overfly.model.events.jobs import Relayed
 from overfly.model.fleets.fleet import LARGE_REAL_MB, Fleet
 from overfly.model.future import Future, spawn
 from overfly.model.jobs.job import Answer, Delivery
@@ -162,7 +163,7 @@ class Fetcher:
             )
             if answer.body is not None and may_be_part(answer.body, delivery):
                 if purpose == "client" and fleet.line_s(delivery.part_mb):
-                    host.log("relayed", job=key, start=asked_s, size_mb=delivery.part_mb, **{"from": site})
+                    host.log(Relayed(key, asked_s, delivery.part_mb, site))
                 return Fetched(site, answer.body)
             if answer.code == UNSURE.code and self._membership.hears(site):
                 stalled.append(site)

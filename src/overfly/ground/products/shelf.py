@@ -11,12 +11,15 @@ the release of either would say that the station had neither. So would `set_asid
 import math
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from functools import partial
 
-from overfly.dtn.store import Store, log_span
+from overfly.dtn.store import SpanEvent, Store, log_span
 from overfly.ground.products import parts
 from overfly.ground.products.loose import LoosePieces
 from overfly.ground.products.parts import Fault, Label, is_same, output_of, parts_of, place_of
 from overfly.model import codec
+from overfly.model.events.data import Kept, ReadAgain, Released, SetAside, Stored
+from overfly.model.events.failures import Corrupt
 from overfly.model.future import spawn
 from overfly.model.jobs.job import Delivery
 from overfly.model.jobs.plan import Output
@@ -58,7 +61,7 @@ class Shelf:
         else:
             spawn(self._log_kept_after(max(found)))
         for key, delivery in found.items():
-            labels = self._log_parts("kept", key, delivery)
+            labels = self._log_parts(Kept, key, delivery)
             if len(labels) < delivery.part_count or any(label.is_unchecked for label in labels.values()):
                 self._mark(key)
         for key in list(self._store.jobs):
@@ -70,7 +73,7 @@ class Shelf:
             if not (found := parts.entries_after(self._host.disk, key, _LOGGED_PER_TURN)):
                 return
             for key, delivery in found.items():
-                self._log_parts("kept", key, delivery)
+                self._log_parts(Kept, key, delivery)
 
     def doubted(self) -> list[str]:
         return sorted(self._doubted)
@@ -110,14 +113,14 @@ class Shelf:
         found, known = parts.read_part(self._host.disk, key, delivery, index), self._faults.get((key, index))
         if isinstance(found, bytes):
             if self._faults.pop((key, index), None) is Fault.CORRUPT:  # It was only the read that went wrong.
-                self._log("read_again", key, delivery, [index])
+                self._log(ReadAgain, key, delivery, [index])
             return found
         if found is not Fault.ABSENT and known not in (found, Fault.CORRUPT):
             if found is Fault.CORRUPT and not self._loose.of_part(key, delivery, index):
-                self._log("set_aside", key, self.entry(key) or delivery, [index])
+                self._log(SetAside, key, self.entry(key) or delivery, [index])
             self._faults[key, index] = found
             self._mark(key)
-            self._host.log("failure", kind="corrupt", about=[self._host.name], jobs=[key])
+            self._host.log(Corrupt([self._host.name], [key]))
             self._on_doubt(f"{_REASONS[found]} It is kept until a good copy has come from another site.")
         return None
 
@@ -131,7 +134,7 @@ class Shelf:
         parts.write_part(disk, key, delivery, index, data)
         disk.sync()
         if source:
-            self._log("stored", key, delivery, [index], **{"from": source})
+            self._log(partial(Stored, source=source), key, delivery, [index])
         disk.uncache(*place_of(key, delivery, index))
         if self.read(key, delivery, index) is None:
             self.not_read_back[key] = None
@@ -180,7 +183,7 @@ class Shelf:
             return
         disk = self._host.disk
         self._store.release(list(self._store.pieces(output_of(key, delivery)).values()))
-        for index in self._log_parts("released", key, delivery):
+        for index in self._log_parts(Released, key, delivery):
             disk.delete(*place_of(key, delivery, index))
             self._faults.pop((key, index), None)
         disk.delete(PRODUCTS, key)
@@ -218,7 +221,7 @@ class Shelf:
         if is_same(entry, delivery):
             self._mark(key)
         else:
-            self._log("released", key, entry, parts_of(entry))
+            self._log(Released, key, entry, parts_of(entry))
             for old in parts_of(entry):
                 self._put_by(key, entry, old)
                 self._faults.pop((key, old), None)
@@ -236,14 +239,14 @@ class Shelf:
             piece = codec.encode(Piece(output, index, *described, is_product=True))
             self._host.disk.move(*place_of(key, delivery, index), UNCLAIMED, name, piece)
 
-    def _log_parts(self, event: str, key: str, delivery: Delivery) -> dict[int, Label]:
+    def _log_parts(self, event: SpanEvent, key: str, delivery: Delivery) -> dict[int, Label]:
         """Log an event about all the parts of a product that are here, and return their labels."""
         labels = {i: label for i in parts_of(delivery) if (label := self._label(key, delivery, i))}
         for run in [list(labels)] if len(labels) == delivery.part_count else [[index] for index in labels]:
             self._log(event, key, delivery, run)
         return labels
 
-    def _log(self, event: str, key: str, delivery: Delivery, indexes: Iterable[int], **more: object) -> None:
+    def _log(self, event: SpanEvent, key: str, delivery: Delivery, indexes: Iterable[int]) -> None:
         """Log an event about a run of consecutive parts."""
         run, part_mb = list(indexes), delivery.part_mb
-        log_span(self._host, event, output_of(key, delivery), run[0] * part_mb, len(run) * part_mb, **more)
+        log_span(self._host, event, output_of(key, delivery), run[0] * part_mb, len(run) * part_mb)

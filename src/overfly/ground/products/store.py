@@ -25,6 +25,7 @@ from overfly.ground.products.shelf import Shelf
 from overfly.ground.products.uploads import Uploads
 from overfly.imaging.product import HEAD_BYTES
 from overfly.model.errors import Unavailable
+from overfly.model.events.jobs import Uploaded
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.future import Future, spawn
 from overfly.model.jobs.job import Answer, Delivery
@@ -154,7 +155,7 @@ class ProductStore:
         """Release this site's copy of a product that the object store has."""
         if self.shelf.has(key, delivery):
             self._descriptions.answer(key, delivery)  # It is kept, or every catalogue would read the store.
-        self._host.log("uploaded", job=key, sha256=delivery.sha256)
+        self._host.log(Uploaded(key, delivery.sha256))
         self.shelf.discard(key, delivery)
 
     async def _is_uploaded(self, key: str, delivery: Delivery) -> bool | None:

@@ -15,6 +15,7 @@ from overfly.ground.products.tenancy import LOOK_WALL_S, Tenancy
 from overfly.ground.products.uploads import Uploads
 from overfly.ground.records.registry import Registry
 from overfly.model.errors import Unavailable
+from overfly.model.events.sites import StoreFailing, StoreWorking
 from overfly.model.future import spawn
 from overfly.model.jobs.job import JobRecord
 from overfly.model.ports import PRODUCTS, SiteHost, next_turn, sleep
@@ -68,7 +69,7 @@ class Uploader:
         else:
             self._troubles[duty] = trouble
         if self.trouble != before:
-            self._host.log("store_failing" if self.trouble else "store_working", reason=self.trouble)
+            self._host.log((StoreFailing if self.trouble else StoreWorking)(self.trouble))
 
     async def _moves(self) -> _Chores:
         after = ""

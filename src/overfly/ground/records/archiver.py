@@ -57,6 +57,7 @@ from overfly.ground.records.schema import (
 )
 from overfly.ground.records.strays import take_in_products
 from overfly.model.errors import Unavailable
+from overfly.model.events.sites import Archived
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.ports import Entry, SiteHost, sleep
 from overfly.model.timeouts import CALL_WALL_S, SILENT_WALL_S, STUCK_WALL_S
@@ -181,7 +182,7 @@ class Archiver:
             raise Unavailable(
                 "another site has sealed this segment, or one of its jobs has given up its plan"
             )
-        self._host.log("archived", segment=segment.number, jobs=len(jobs))
+        self._host.log(Archived(segment=segment.number, jobs=len(jobs)))
         return Entry(HEAD, put[HEAD], revision), len(jobs)
 
     async def _prune(self, count: int) -> None:

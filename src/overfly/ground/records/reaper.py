@@ -16,6 +16,7 @@ from overfly.ground.records.archive import Archive
 from overfly.ground.records.schema import TOMBSTONE, UNLOGGED, Head, decode_record
 from overfly.model import codec
 from overfly.model.errors import Unavailable
+from overfly.model.events.jobs import RemovalFound
 from overfly.model.future import spawn
 from overfly.model.identity import FIRST_ERA, Era
 from overfly.model.jobs.expiry import Horizon
@@ -82,7 +83,7 @@ class Reaper:
         if head.era != self._head.era:
             self._tombstones, self._revision = {}, 0
         if head.horizon.products_s > self._head.horizon.products_s:
-            self._host.log("removal_found", before_s=head.horizon.products_s)
+            self._host.log(RemovalFound(before_s=head.horizon.products_s))
         self._is_working, self._head = True, head
         if head.count:
             place = self._place if self._place.era == head.era else _Place(head.era)
@@ -99,7 +100,7 @@ class Reaper:
     async def _read_tombstones(self, revision: int) -> None:
         for entry in await self._host.records.changed(TOMBSTONE, self._revision):
             record = decode_record(entry.value)
-            self._host.log("removal_found", jobs=[record.key])
+            self._host.log(RemovalFound(jobs=[record.key]))
             if await self._host.records.get(UNLOGGED + record.key):
                 raise Unavailable("two sites must still have a product when its delivery is logged")
             self._tombstones[record.key] = record
@@ -118,7 +119,7 @@ class Reaper:
     async def _discard_deleted(self, number: int) -> bool:
         for key in self._archive.summary(number).deleted:
             if self._tombstones.pop(key, None) is None:
-                self._host.log("removal_found", jobs=[key])
+                self._host.log(RemovalFound(jobs=[key]))
             self._discard(self._archive.record(key))
         return True
 

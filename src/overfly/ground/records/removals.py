@@ -34,6 +34,7 @@ from overfly.ground.records.schema import (
 from overfly.model.calls.audit_log import AnyEntry, count_key
 from overfly.model.calls.preconditions import Precondition, require, version_of
 from overfly.model.errors import Unavailable
+from overfly.model.events.jobs import Expired, ProductDeleted, RemovalAsked
 from overfly.model.future import Future, spawn
 from overfly.model.identity import JobId
 from overfly.model.jobs.expiry import DELETED, Expiring, ExpiryPolicy, ExpiryStatus
@@ -90,10 +91,10 @@ class Removals:
             return True
         acts = [AnyEntry(host.now(), batch[it.job_id][0], "product_deleted", it.key) for it in records]
         put = {TOMBSTONE + it.key: encode(replace(it, removed=DELETED)) for it in records}
-        host.log("removal_asked", jobs=[record.key for record in records])
+        host.log(RemovalAsked(jobs=[record.key for record in records]))
         is_written = await self._commit({HEAD: head, DELETIONS: count}, put | entries_after(count, acts))
         for record in records if is_written else ():
-            host.log("product_deleted", job=record.key, era=record.era, by=batch[record.job_id][0])
+            host.log(ProductDeleted(record.key, record.era, by=batch[record.job_id][0]))
         return is_written
 
     async def status(self) -> ExpiryStatus:
@@ -129,10 +130,10 @@ class Removals:
         surely_past_s = min(host.now(), membership.lead.sent_s) - SKEW_S
         after = before.merged(policy_of(policy).horizon_at(surely_past_s))
         if max(after.products_s - before.products_s, after.jobs_s - before.jobs_s) >= step_s:
-            host.log("removal_asked", before_s=after.products_s)
+            host.log(RemovalAsked(before_s=after.products_s))
             moved = replace(head_of(head), horizon=after)
             if await self._commit({HEAD: head, EXPIRY: policy}, {HEAD: encode(moved)}):
-                host.log("expired", products_s=after.products_s, jobs_s=after.jobs_s, era=moved.era)
+                host.log(Expired(after.products_s, after.jobs_s, moved.era))
 
     async def _commit(self, read: Mapping[str, Entry | None], put: Mapping[str, bytes]) -> bool:
         expect = {key: revision_of(entry) for key, entry in read.items()}

@@ -31,6 +31,8 @@ from overfly.ground.stream.changes import Blamed, Slipped
 from overfly.ground.stream.requests import Verdict
 from overfly.model.calls.audit_log import Act
 from overfly.model.errors import Unavailable
+from overfly.model.events.failures import InternalError
+from overfly.model.events.jobs import Admitted
 from overfly.model.future import Future
 from overfly.model.jobs.job import JobRecord
 from overfly.model.messaging.messages import EXPIRY_S
@@ -126,7 +128,7 @@ class LiveJobs:
         site = self._host.name
         self._errors[key] += 1
         if self._errors[key] <= self._state.fleet.policy.repair.max_errors:
-            self._host.log("failure", kind="internal_error", about=[site], jobs=[key], detail=bug.detail)
+            self._host.log(InternalError([site], [key], bug.detail))
             self._incidents.alarm("internal_error", [site], [key], site, self._host.now())
 
     def _follow(self, record: JobRecord, live: LiveJob, *, is_inherited: bool = False) -> None:
@@ -178,12 +180,7 @@ class LiveJobs:
             record = job.record
             if record.key not in self.saved:
                 self._host.log(
-                    "admitted",
-                    job=record.key,
-                    priority=record.priority,
-                    owner=record.owner,
-                    submitted_s=record.submitted_s,
-                    era=record.era,
+                    Admitted(record.key, record.priority, record.owner, record.submitted_s, record.era)
                 )
             if job.live:
                 self._follow(record, job.live)

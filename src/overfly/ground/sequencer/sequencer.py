@@ -63,6 +63,8 @@ from overfly.ground.workers import shards_wanted
 from overfly.model import codec
 from overfly.model.calls.audit_log import TOPICS, Act, count_key
 from overfly.model.errors import Unavailable
+from overfly.model.events.failures import WrongFleet
+from overfly.model.events.sites import LossAccepted
 from overfly.model.jobs.job import Answer, JobRecord
 from overfly.model.jobs.plan import Plan
 from overfly.model.messaging.real_sizes import job_bytes
@@ -275,7 +277,7 @@ class Sequencer:
                 f"the fleet has changed while the job {plan.job} was under way; start all hosts with their earlier "
                 "bundles, and let the jobs end first"
             )
-            self._host.log("failure", kind="fleet_changed", about=[], jobs=[], reason=reason)
+            self._host.log(WrongFleet([], [], reason))
             raise Unavailable(reason)
 
     def vitals(self) -> Vitals:
@@ -324,5 +326,5 @@ class Sequencer:
         if entry is not None and lost:
             act = Act(now_s, by, "loss_accepted", detail=f"segments of the archive given up: {len(lost)}")
             await self.writer.enact_if(act, giving_up(head_of(entry), lost), entry)
-            self._host.log("loss_accepted", about=[], segments=len(lost))
+            self._host.log(LossAccepted([], segments=len(lost)))
         return Answer(200, body=json.encode({"accepted": bool(lost)}))

@@ -16,7 +16,7 @@ from overfly.ground.bugs import Bug
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.records.writer import Deposed, FencedWriter
-from overfly.ground.repeats import end_fields
+from overfly.ground.repeats import end_event
 from overfly.ground.sequencer.booking.committer import Committer
 from overfly.ground.sequencer.booking.pass_schedule import PassSchedule
 from overfly.ground.sequencer.stores.vacating import Vacating
@@ -45,7 +45,7 @@ class Unfollowed:
             record = replace(record, status="failed", reason=bug.reason, ended_s=self._host.now())
             history = JobHistory(record, live.job if live else Job(key, ()), (), (), ())
             await self._writer.end(history, record.due_s)
-        self._host.log(record.status, job=key, **end_fields(record))
+        self._host.log(end_event(record))
         await self._writer.mark_logged(key)
         await self._sleep_until(overdue_s)
         self._passes.forget(key)

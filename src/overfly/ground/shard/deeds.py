@@ -89,11 +89,9 @@ class Deeds:
             case act.SendToStation():
                 return said.Tell(action.station, action.message)
             case act.Log():
-                return said.Log(action.event, {"job": key, **action.fields})
+                return said.Log(*action.event.line())
             case act.LogFailure():
-                return said.Log(
-                    "failure", {"kind": action.kind, "about": action.about, "jobs": [key], **action.fields}
-                )
+                return said.Log(*action.failure.line())
         raise TypeError(f"the sequencer cannot carry out {type(action).__name__}")
 
 

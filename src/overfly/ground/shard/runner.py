@@ -199,10 +199,10 @@ class JobRunner:
             case act.SetTimer():
                 fire = partial(self.handle, controller, events.TimerFired(action.serial))
                 self._state.term.at(self._host, action.at_s, fire)
-            case act.LogFailure():
+            case act.LogFailure(failure=failure):
                 first_try_s = controller.record.submitted_s - controller.live.unseen_s
                 self.link.send(
-                    said.SetBack(key, action.kind, tuple(action.about), first_try_s, self._host.now())
+                    said.SetBack(key, failure.tag(), tuple(failure.about), first_try_s, self._host.now())
                 )
             case act.DoubtCopies():
                 self.link.send(said.Doubted(action.nodes, self._host.now()))

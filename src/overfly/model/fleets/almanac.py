@@ -24,6 +24,7 @@ from msgspec.structs import replace
 
 from overfly.model.codec import Extensible, encode_sorted
 from overfly.model.errors import InputError
+from overfly.model.events.fleet import FleetChanged
 from overfly.model.fleets.fleet import Elements, Fleet
 from overfly.model.fleets.roster import RosterChange, RosterStep, change_to, grown
 from overfly.model.fleets.timeline import (
@@ -114,20 +115,15 @@ class FleetVersion(Extensible, frozen=True, dict=True):
     def elements(self) -> Iterator[Elements]:
         return filter(None, map(self.elements_of, self.satellites))
 
-    def for_log(self) -> dict[str, object]:
-        """Return the fields of a `fleet_changed` event. Its `from_s` is that of a removal which has been put off."""
-        said = {"at_s": self.at_s, "by": self.by, "satellites": self.satellites, "orbits": self.orbits.hex()}
-        said = {"version": self.number, "from_s": self.from_s} | said
+    def for_log(self) -> FleetChanged:
+        """Return the event that logs this version. Its `from_s` is that of a removal which has been put off."""
+        said = FleetChanged(self.number, self.from_s, self.at_s, self.by, self.satellites, self.orbits.hex())
         if self.later or self.adds_until_s is not None:
-            said |= {"later": to_builtins(self.later), "adds_until_s": self.adds_until_s}
+            said.later, said.adds_until_s = to_builtins(self.later), self.adds_until_s
         if self.nodes:
-            said |= {
-                "nodes": to_builtins(self.nodes),
-                "asked_from_s": self.from_s,
-                "settled_s": self.settled_s,
-                "given_up": self.given_up,
-            }
-            said["from_s"] = (self.nodes.leaving and self.settled_s) or self.from_s
+            said.nodes, said.asked_from_s = to_builtins(self.nodes), self.from_s
+            said.settled_s, said.given_up = self.settled_s, self.given_up
+            said.from_s = (self.nodes.leaving and self.settled_s) or self.from_s
         return said
 
     @classmethod

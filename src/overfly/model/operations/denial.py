@@ -1,7 +1,5 @@
 """Passes that a station's owner has denied."""
 
-from msgspec.structs import asdict
-
 from overfly.model.codec import Extensible
 
 MAX_DENIALS = 1000
@@ -19,8 +17,8 @@ class Denial(Extensible, frozen=True):
     is_withdrawn: bool = False
     """If so, this is what is left of it: the passes that its station had dropped before it could hear."""
 
-    def for_log(self) -> dict[str, object]:
-        return {key: value for key, value in asdict(self).items() if key != "is_withdrawn"}
+    def for_log(self) -> tuple[str, float, float, str | None, float]:
+        return self.station, self.from_s, self.until_s, self.satellite, self.at_s
 
     def stands(self, now_s: float) -> bool:
         return now_s < self.until_s and not self.is_withdrawn

@@ -26,6 +26,7 @@ from overfly.aio.duties import start_duty
 from overfly.contacts.notices import COMMITTED, NoticeFile, install_for_other_file, take_restored
 from overfly.ground.fleet.file_record import unstated_change
 from overfly.model.errors import InputError
+from overfly.model.events import fleet as logged
 from overfly.model.fleets.file_description import FileDescription, WorldDescription, difference
 from overfly.model.inputs.decoding import UNDECODABLE
 from overfly.model.inputs.fields import suggestion
@@ -367,8 +368,8 @@ class _HostRun:
         supervisor, name, before_s = self._supervisor, self._bundle.host.name, 0.0
         while True:
             cpu_s = max(before_s, await asyncio.to_thread(live_cpu_s))
-            used = {"cpu_s": round(cpu_s - before_s, 2), "peak_memory_mb": round(self._usage.peak_memory_mb)}
+            used = logged.Usage(round(cpu_s - before_s, 2), round(self._usage.peak_memory_mb))
             with supervisor.trying_to_write(str(self._events.path)):
-                self._events.write(supervisor.clock.now(), name, "usage", used)
+                self._events.write(supervisor.clock.now(), name, *used.line())
                 before_s = cpu_s
             await asyncio.sleep(_USAGE_WALL_S)

@@ -21,6 +21,8 @@ import msgspec
 from overfly.aio.rpc import Channel, Message
 from overfly.aio.waiting import in_time
 from overfly.model.errors import Unavailable
+from overfly.model.events.event import Log
+from overfly.model.events.sites import NarrowPath
 from overfly.model.timeouts import CALL_WALL_S, ROUND_WALL_S, SAMPLE_WALL_S, SILENT_WALL_S, STUCK_WALL_S
 from overfly.runtime.etcd.address import MemberAddress
 from overfly.runtime.etcd.roll_call import Applied, AskApplied, RollCall
@@ -64,7 +66,7 @@ class StatusExchange:
         share: Callable[[bool], Awaitable[bytes]],
         cut: Callable[[str], bool],
         identity: Identity,
-        log: Callable[..., None],
+        log: Log,
         applied: Callable[[], Applied | None] = lambda: None,
     ) -> None:
         self._identity, self._log, self._applied = identity, log, applied
@@ -154,9 +156,7 @@ class StatusExchange:
         status = await channel.receive()
         if status and time.monotonic() > self._probed_s[site] + SILENT_WALL_S:
             if self._probes_lost[site] == _PROBES_LOST_TO_TELL:
-                self._log(
-                    "narrow_path", site=site, reason="only small packets get through; check the path's MTU"
-                )
+                self._log(NarrowPath(site, reason="only small packets get through; check the path's MTU"))
             self._probes_lost[site] += 1
             channel.send(PROBE)
             if not await channel.receive():

@@ -19,6 +19,21 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from overfly.model.errors import Unavailable
+from overfly.model.events import failures
+from overfly.model.events.event import Log
+from overfly.model.events.failures import EtcdDied, RecordsLost, WithReason
+from overfly.model.events.sites import (
+    EtcdHandingOver,
+    EtcdIdle,
+    EtcdJoinFailed,
+    EtcdMembership,
+    EtcdNotServing,
+    EtcdRecovering,
+    EtcdServing,
+    EtcdStandingDown,
+    LossAccepted,
+    RecordsCreated,
+)
 from overfly.model.timeouts import (
     BEAT_WALL_S,
     FROZEN_WALL_S,
@@ -113,7 +128,7 @@ class Member:
         binary: Path,
         *,
         founding: bool,
-        log: Callable[..., None],
+        log: Log,
         identity: Identity,
         witnesses: Witnesses | None = None,
         cut: Callable[[str, str], bool] = lambda a, b: False,
@@ -336,7 +351,7 @@ class Member:
                 lineage = records.progress.lineage
                 generations = frozenset({newest.generation, *(end.generation for end in lineage.ends)})
                 self._status = replace(self._status, generations=generations, since=lineage.since)
-            self._log("etcd_idle", generation=newest.generation, term=newest.term, index=newest.entry)
+            self._log(EtcdIdle(newest.generation, newest.term, index=newest.entry))
             if (move := await self._next_move()) == "join":
                 # A site that joins fetches newer records, and need not keep these in memory too.
                 del records
@@ -363,7 +378,7 @@ class Member:
                 await self._exchange.ask(self._sites)
             if self.is_lost() and (loss := self._describe_loss()) != reported:
                 about, reason = reported = loss
-                self._log("failure", kind="records_lost", about=about, jobs=[], reason=reason)
+                self._log(RecordsLost(about, [], reason))
             if self.is_lost() and time.monotonic() > read_s + READ_AGAIN_S:
                 if await in_thread(self._copies.have_mended):
                     return "look"
@@ -401,19 +416,17 @@ class Member:
             try:
                 records = await self._after_accepted_loss(records)
             except Unavailable as error:
-                return self._log("etcd_standing_down", outlook="hopeless", reason=str(error))
+                return self._log(EtcdStandingDown(outlook="hopeless", reason=str(error)))
             except Disputed as error:  # This site now takes a new label, which ends the consent.
                 self._status = replace(self._status, refused=(rules.labels_of(before), str(error)))
-                return self._log(
-                    "failure", kind="records_lost", about=sorted(before), jobs=[], reason=str(error)
-                )
-            self._log("loss_accepted", about=rules.without_whole_copy(before))
+                return self._log(RecordsLost(sorted(before), [], reason=str(error)))
+            self._log(LossAccepted(rules.without_whole_copy(before)))
         elif rules.has_consent(before):
             noted = self._after_loss.note_consent({entry.key: entry.value for entry in records.entries})
             records = records.changed_to(noted, after=0)
         if not is_lost and self._status.newest == Position():
-            self._log("records_created")
-        self._log("etcd_recovering", generation=generation, logs={s: c.newest for s, c in before.items()})
+            self._log(RecordsCreated())
+        self._log(EtcdRecovering(generation, logs={s: c.newest for s, c in before.items()}))
         self._status = replace(self._status, phase=Phase.VOTING)
         progress = Progress(generation, revision=records.progress.revision, lineage=lineage)
         await self._run_member([label], replace(records, progress=progress))
@@ -447,7 +460,7 @@ class Member:
             await asyncio.to_thread(self._copies.create, label, start)
             etcd = self._etcd = EtcdProcess(self._binary, label, copy.folder, self._sockets, flags)
         except OSError as error:
-            self._failure("etcd_died", f"it cannot be started: {error}")
+            self._failure(EtcdDied, f"it cannot be started: {error}")
             self._retire_member()
             await asyncio.sleep(SILENT_WALL_S)
             return
@@ -464,7 +477,7 @@ class Member:
         except Damaged as damage:
             self._copies.report(copy, damage)
         except (BadSnapshot, Unavailable, OSError) as error:
-            self._log("etcd_standing_down", outlook="hopeless", reason=str(error))
+            self._log(EtcdStandingDown(outlook="hopeless", reason=str(error)))
         finally:
             self.replica = self._incarnation = None
             bad_snapshot = incarnation.took_snapshot and incarnation.replica is None
@@ -496,7 +509,7 @@ class Member:
             enough = rules.count_voters(self._status.members) >= rules.min_voters(len(self._sites))
             serving = enough and now_s - quorate_s < REFUSE_AFTER_S
             if serving != (self.replica is not None):
-                self._log("etcd_serving" if serving else "etcd_not_serving")
+                self._log(EtcdServing() if serving else EtcdNotServing())
                 if serving:
                     self._has_served = True
                     await in_thread(self._copies.note_serving)
@@ -506,7 +519,7 @@ class Member:
             if outlook != "fine" and now_s - since_s > (
                 self._doubtful_for_s if outlook == "doubtful" else SILENT_WALL_S
             ):
-                self._log("etcd_standing_down", outlook=outlook)
+                self._log(EtcdStandingDown(outlook))
                 self._doubtful_for_s *= 2 if outlook == "doubtful" else 1
                 return
             for _ in range(STEADY_WATCH_STEPS):
@@ -517,9 +530,9 @@ class Member:
 
     async def _report_death(self, etcd: EtcdProcess) -> None:
         if self._status.phase is Phase.VOTING:
-            self._failure("etcd_died", etcd.last_error())
+            self._failure(EtcdDied, etcd.last_error())
         else:  # A join can fail merely because the membership changed at the same time.
-            self._log("etcd_join_failed", reason=etcd.last_error())
+            self._log(EtcdJoinFailed(reason=etcd.last_error()))
         if not self._status.members:
             self._retire_member()  # Before the pause, so that another site can be the learner meanwhile.
             await asyncio.sleep(SILENT_WALL_S)
@@ -570,7 +583,7 @@ class Member:
                 self._tries[change.member.site] += 1
             elif change.verb == "promote":
                 del self._tries[change.member.site]
-            self._log("etcd_membership", change=change.verb, site=change.member.site)
+            self._log(EtcdMembership(change=change.verb, site=change.member.site))
             members = await client.members()
             self._status = replace(self._status, members=members)
             status = self._exchange.statuses.get(change.member.site)
@@ -586,14 +599,14 @@ class Member:
         successors = [member for member in members if member.label in running]
         if successors and time.monotonic() > self._may_hand_over_s:
             self._may_hand_over_s = time.monotonic() + HAND_OVER_EVERY_S
-            self._log("etcd_handing_over")
+            self._log(EtcdHandingOver())
             await client.move_leader(random.choice(successors))
             raise Unavailable("another member leads now")
 
     def _alarm(self, damage: Damaged) -> None:
         """Log damage. This may be called from any thread."""
         reason = f"{damage}. This site gets a good copy by itself, unless no site has one"
-        self._loop.call_soon_threadsafe(self._failure, "damaged", reason)
+        self._loop.call_soon_threadsafe(self._failure, failures.Damaged, reason)
 
-    def _failure(self, kind: str, reason: str) -> None:
-        self._log("failure", kind=kind, about=[self._me.name], jobs=[], reason=reason)
+    def _failure(self, kind: type[WithReason], reason: str) -> None:
+        self._log(kind([self._me.name], [], reason))

@@ -6,10 +6,12 @@ A site that answers requests for its status, but sends back no large probe from 
 
 import asyncio
 from collections import Counter
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Container, Sequence
 from contextlib import suppress
 
 from overfly.aio.waiting import in_time
+from overfly.model.events.event import Log
+from overfly.model.events.sites import NarrowPath
 from overfly.model.timeouts import CALL_WALL_S, SILENT_WALL_S
 from overfly.runtime.etcd.address import MemberAddress
 from overfly.runtime.etcd.exchange import PROBE
@@ -21,7 +23,7 @@ _LOST_TO_CUT = 3
 
 
 class RaftPaths:
-    def __init__(self, others: Sequence[MemberAddress], identity: Identity, log: Callable[..., None]) -> None:
+    def __init__(self, others: Sequence[MemberAddress], identity: Identity, log: Log) -> None:
         self._others, self._identity, self._log = others, identity, log
         self._lost = Counter[str]()
 
@@ -60,4 +62,4 @@ class RaftPaths:
         self._lost[other.name] += 1
         if self._lost[other.name] == _LOST_TO_CUT:
             reason = f"large packets do not get through on port {other.peer_port}; check the path's filters"
-            self._log("narrow_path", site=other.name, reason=reason)
+            self._log(NarrowPath(site=other.name, reason=reason))

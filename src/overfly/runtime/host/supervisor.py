@@ -21,6 +21,7 @@ from collections.abc import AsyncIterator, Iterator, Sequence
 
 from overfly.aio.rpc import Channel
 from overfly.model.errors import InputError, OverflyError
+from overfly.model.events.failures import CannotStart, CannotWrite, Damaged, WithReason
 from overfly.model.fleets.almanac import FIRST_DIGEST, Almanac
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.timeouts import FROZEN_WALL_S, HUNG_WALL_S, ROUND_WALL_S, SAMPLE_WALL_S
@@ -42,9 +43,9 @@ FIRST_RESTART_WALL_S = 0.05
 STARTS_AWAITED = 4
 """The fleet stops waiting for a node that has exited this many times before it was ready."""
 
-_ALARMS: dict[int, tuple[str, str]] = {
-    DISK_ERROR: ("cannot_write", "its disk is full or gives errors"),
-    -signal.SIGBUS: ("damaged", "a file that it had mapped into memory was cut short or cannot be read"),
+_ALARMS: dict[int, tuple[type[WithReason], str]] = {
+    DISK_ERROR: (CannotWrite, "its disk is full or gives errors"),
+    -signal.SIGBUS: (Damaged, "a file that it had mapped into memory was cut short or cannot be read"),
 }
 """The kind and the reason of the alarm for each exit code of a process that a disk has ended."""
 _FORK_SERVER = "_fork_server"
@@ -165,13 +166,13 @@ class Supervisor:
         """Return whether the fleet has given up waiting for a node, and it has not become ready since."""
         return self._children[name].false_starts >= STARTS_AWAITED and not self.stats[name, Stat.READY]
 
-    def alarm(self, kind: str, about: list[str], reason: str) -> None:
+    def alarm(self, kind: type[WithReason], about: list[str], reason: str) -> None:
         """Tell the operator of a failure that no node can report."""
         with contextlib.suppress(OSError):
             print(reason, file=sys.stderr, flush=True)
         if (record := self.deployment.folders.record) is not None:
-            fields = {"kind": kind, "about": about, "jobs": [], "reason": reason}
-            OperatorLog(record / OPERATOR_LOG, "_supervisor", self.clock.now).append("failure", fields)
+            line = kind(about, [], reason).line()
+            OperatorLog(record / OPERATOR_LOG, "_supervisor", self.clock.now).append(*line)
 
     @contextlib.contextmanager
     def trying_to_write(self, what: str) -> Iterator[None]:
@@ -181,7 +182,7 @@ class Supervisor:
         except OSError as error:
             if what not in self._unwritten:
                 self._unwritten.add(what)
-                self.alarm("cannot_write", [], f"{what} cannot be written ({error}). This is tried again.")
+                self.alarm(CannotWrite, [], f"{what} cannot be written ({error}). This is tried again.")
         else:
             self._unwritten.discard(what)
 
@@ -286,7 +287,7 @@ class Supervisor:
         if self._founding or all(map(self._is_hopeless, self.names)):
             raise failure
         if self._children[name].false_starts == STARTS_AWAITED:
-            self.alarm("cannot_start", [name], f"{failure}. The fleet starts without it.")
+            self.alarm(CannotStart, [name], f"{failure}. The fleet starts without it.")
 
     def _is_hopeless(self, name: str) -> bool:
         """A node with a salvage ahead of it fails at more starts than are awaited, in case its read errors pass."""
@@ -345,7 +346,7 @@ class Supervisor:
             return versions.take_on(roster, name)
         except InputError as error:
             self.alarm(
-                "cannot_write", [name], f"The keys of {name} cannot be written, so it stays off: {error}."
+                CannotWrite, [name], f"The keys of {name} cannot be written, so it stays off: {error}."
             )
             return False
 

@@ -29,6 +29,7 @@ from overfly.imaging.imager import check_ops
 from overfly.model import codec
 from overfly.model.calls.endpoints import ENDPOINTS, Endpoints
 from overfly.model.errors import InputError
+from overfly.model.events.failures import Damaged
 from overfly.model.fleets.file_description import FileDescription, WorldDescription
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.fleets.fleet_file import copy_fleet, load_fleet, plan_copy, with_files_copied
@@ -169,9 +170,7 @@ def up(
         for path in filter(Path.exists, authority):
             write_with_spare(path, path.read_bytes())
         for path in mended:
-            supervisor.alarm(
-                "damaged", [], f"{path} or its spare was damaged, and was mended from the other."
-            )
+            supervisor.alarm(Damaged, [], f"{path} or its spare was damaged, and was mended from the other.")
 
         def announce() -> None:
             on_ready(publish_endpoints(deployment, data, held))

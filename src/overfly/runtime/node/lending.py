@@ -18,6 +18,8 @@ from collections.abc import Awaitable, Callable, Collection, Iterable
 
 from overfly.aio.duties import start_duty
 from overfly.aio.rpc import Channel, Streams
+from overfly.model.events.event import Log
+from overfly.model.events.sites import PlannerBorrowed, PlannerReturned
 from overfly.model.timeouts import (
     BEAT_WALL_S,
     CALL_WALL_S,
@@ -44,9 +46,7 @@ def sites_apart(deployment: Deployment, site: str) -> set[str]:
 class RemotePlanners:
     """Holds the offers that a site gets, and takes them up while the site leads."""
 
-    def __init__(
-        self, pool: PlannerPool, is_cut_from: Callable[[str], bool], log: Callable[..., None]
-    ) -> None:
+    def __init__(self, pool: PlannerPool, is_cut_from: Callable[[str], bool], log: Log) -> None:
         self._pool, self._is_cut_from, self._log = pool, is_cut_from, log
         self._offers: dict[str, Loan] = {}
 
@@ -72,7 +72,7 @@ class RemotePlanners:
                     and offer not in pool.loans
                     and (is_planning_host(name) or (is_needed and hears(name)))
                 ):
-                    self._log("planner_borrowed", lender=name, workers=offer.workers)
+                    self._log(PlannerBorrowed(lender=name, workers=offer.workers))
                     offer.patience_wall_s, stranded_wall_s = PATIENCE_WALL_S, 0
                     pool.begin_loan(offer)
                     offer.say(AskOffer())
@@ -95,7 +95,7 @@ class RemotePlanners:
             del self._offers[lender]
         if loan in self._pool.loans:
             self._pool.end_loan(loan)
-            self._log("planner_returned", lender=lender)
+            self._log(PlannerReturned(lender))
 
     async def _watch(self, loan: Loan) -> None:
         """Hang up on a lender that is silent. Beats are counted, so that a pause of this site is held against none."""

@@ -11,68 +11,15 @@ from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
+from overfly.model.events.failures import Overrun
+from overfly.model.events.fleet import FleetChanged, IncidentChanged
+from overfly.model.events.index import FAILURES, type_of
 from overfly.model.overruns import REPEAT_S
 from overfly.runs.events import encode_event
 
 OPERATOR_LOG = "overfly.log"
 MAX_BYTES = 64_000_000
 """Past this size the log is renamed to end in `.1`, which replaces the previous such file."""
-
-_INFO = ("started", "elected", "admitted", "replanned", "delivered", "cancelled")
-_LEVELS = {
-    **dict.fromkeys(
-        (*_INFO, "outage_planned", "outage_withdrawn", "etcd_serving", "etcd_membership"), "info"
-    ),
-    **dict.fromkeys(
-        ("planner_borrowed", "planner_returned", "drift_ended", "admission_resumed", "fleet_changed"), "info"
-    ),
-    **dict.fromkeys(
-        (
-            "admission_paused",
-            "refused",
-            "parked",
-            "failure",
-            "rejected",
-            "etcd_not_serving",
-            "etcd_recovering",
-        ),
-        "warning",
-    ),
-    **dict.fromkeys(("incident", "drifted", "records_created", "loss_accepted", "narrow_path"), "warning"),
-    **dict.fromkeys(
-        ("failed", "planner_died", "planner_hung", "planner_frozen", "etcd_join_failed"), "error"
-    ),
-    "store_failing": "error",
-    "store_working": "info",
-    "product_deleted": "info",
-    "shard_lost": "error",
-    "shard_replaced": "info",
-    "shard_resumed": "info",
-    "shard_moved": "info",
-}
-_ERROR_KINDS = (
-    "crash",
-    "internal_error",
-    "product_lost",
-    "archive_lost",
-    "records_lost",
-    "damaged",
-    "cannot_start",
-    "cannot_write",
-    "fleet_changed",
-)
-_TOLD_BY_INCIDENTS = (
-    "missed_contact",
-    "node_down",
-    "station_silent",
-    "plan_broken",
-    "plan_slipped",
-    "copy_lost",
-    "transfer_lost",
-)
-"""The failures of which one fault causes dozens. The leader's `incident` events tell of them all."""
-_ROUTINE = ("slow_step", "slow_contact", "large_output", "cloudy")
-"""The failures that are part of every day, with variation or weather. They are in the job's events, and not here."""
 
 
 class OperatorLog:
@@ -84,21 +31,19 @@ class OperatorLog:
 
     def append(self, event: str, fields: Mapping[str, Any]) -> None:
         """Append an event to the log, if it is of a kind that an operator should see."""
-        if (level := _LEVELS.get(event)) is None:
+        if (kind := type_of(event, fields)) is None or kind.level is None:
             return
-        if event == "failure" and fields["kind"] in (*_TOLD_BY_INCIDENTS, *_ROUTINE):
-            return
-        if event == "failure" and fields["kind"] == "overrun":
+        if kind is Overrun:
             if not fields["jobs"] and self._now() < self._overran_s + REPEAT_S:
                 return
             self._overran_s = self._now()
-        if event == "incident" and fields["kind"] in _ERROR_KINDS:
+        if kind is IncidentChanged and FAILURES.get(fields["kind"], kind).level == "error":
             return  # The node has raised this alarm itself, and an operator is not to be called twice.
-        if event == "fleet_changed":
+        if kind is FleetChanged:
             fields = {name: fields[name] for name in ("version", "from_s", "by")}
         head = {
             "time": datetime.now(UTC).isoformat(timespec="milliseconds"),
-            "level": "error" if fields.get("kind") in _ERROR_KINDS else level,
+            "level": kind.level,
             "t": round(self._now(), 3),
             "node": self._node,
             "event": event,

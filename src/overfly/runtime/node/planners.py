@@ -23,13 +23,16 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any, NamedTuple
 
-from msgspec import Raw
+from msgspec import UNSET, Raw
 from msgspec.structs import replace
 
 from overfly.aio.duties import start_duty
 from overfly.aio.rpc import BlockingChannel, Channel, Message
 from overfly.model import codec
 from overfly.model.errors import Unavailable
+from overfly.model.events.event import Log
+from overfly.model.events.jobs import Planned
+from overfly.model.events.sites import PlannerDied, PlannerFrozen, PlannerHung
 from overfly.model.fleets.almanac import FleetVersion
 from overfly.model.future import Future
 from overfly.model.jobs.plan import PlanRequest, Proposal, Reservations
@@ -215,9 +218,7 @@ class _Worker(_Replica):
 class PlannerPool:
     """Implements the `Planners` port on worker processes."""
 
-    def __init__(
-        self, fork_server: socket.socket, log: Callable[..., None], on_crash: Callable[[], None]
-    ) -> None:
+    def __init__(self, fork_server: socket.socket, log: Log, on_crash: Callable[[], None]) -> None:
         self.own_workers = 0
         self.loans: list[Loan] = []
         self._user: object = self
@@ -288,8 +289,7 @@ class PlannerPool:
             if isinstance(outcome, Unsolved):
                 return proposal.fail(Unavailable(outcome.reason))
             if outcome.ms is not None:
-                where = {"lender": outcome.lender} if outcome.lender else {}
-                self._log("planned", job=key, ms=outcome.ms, repair=is_repair, **where)
+                self._log(Planned(key, outcome.ms, is_repair, outcome.lender or UNSET))
             proposal.resolve(codec.decode(outcome.proposal, Proposal))
 
         asked = Solve(next(self._order), rank, key, is_repair, Raw(codec.encode(request)))
@@ -363,7 +363,7 @@ class PlannerPool:
                 continue
             worker.busy_wall_s += BEAT_WALL_S
             if worker.busy_wall_s > (HUNG_REPAIR_WALL_S if task.asked.is_repair else HUNG_WALL_S):
-                self._log("planner_hung", job=task.asked.job)
+                self._log(PlannerHung(task.asked.job))
                 worker.take_task()
                 worker.dismiss()
                 if task.asked.is_repair:
@@ -431,7 +431,7 @@ class PlannerPool:
         if worker.is_dismissed:
             return self._requeue(worker)
         self._on_crash()
-        self._log("planner_died", job=worker.task.asked.job if worker.task else None)
+        self._log(PlannerDied(worker.task.asked.job if worker.task else None))
         if worker.task is not None:
             task = worker.take_task()
             if has_raised and not task.asked.is_repair:
@@ -441,7 +441,7 @@ class PlannerPool:
 
     async def _dismiss_if_frozen(self, worker: _Worker, pid: int) -> None:
         await until_frozen(pid)
-        self._log("planner_frozen")
+        self._log(PlannerFrozen())
         worker.dismiss()
 
     async def _dismiss_if_still(self, worker: _Worker, pid: int) -> None:
@@ -456,7 +456,7 @@ class PlannerPool:
             # A worker that has a request, and has not run at all for so long, is frozen too, as by its cgroup or its
             # disk.
             if still_wall_s >= FROZEN_WALL_S:
-                self._log("planner_frozen")
+                self._log(PlannerFrozen())
                 worker.task = task._replace(has_stood_still=True)
                 return worker.dismiss()
 

@@ -7,6 +7,7 @@ from functools import partial
 import uvloop
 
 from overfly.aio.duties import until_a_duty_fails
+from overfly.model.events.event import Event
 from overfly.planning.moves import Proposer
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.layout import Deployment
@@ -25,8 +26,8 @@ def run_planning_host(deployment: Deployment, name: str, planner: Proposer) -> N
 async def _lend(deployment: Deployment, name: str, fork_server: socket.socket) -> None:
     clock, events = MissionClock.open(deployment.folders.clock), deployment.folders.open_events(f"_{name}")
 
-    def log(event: str, **fields: object) -> None:
-        events.write(clock.now(), name, event, fields)
+    def log(event: Event) -> None:
+        events.write(clock.now(), name, *event.line())
 
     pool = PlannerPool(fork_server, log, lambda: None)
     identity = Identity(deployment.credentials, name, Rejections(log))

@@ -17,6 +17,8 @@ from overfly.contacts.notices import COMMITTED, NoticeFile
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.products.objects import owner_of
 from overfly.imaging.computer import OnBoardComputer
+from overfly.model.events.event import Event
+from overfly.model.events.failures import Crash
 from overfly.model.fleets.contact import Contact
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.inventory import Damaged
@@ -139,19 +141,20 @@ class ProcessHost:
     def at(self, time_s: float, callback: Callable[[], None]) -> None:
         self.clock.at(time_s, callback)
 
-    def log(self, event: str, **fields: object) -> None:
-        if event == "started" and self._fleet_id:  # A restore must be able to tell whose log this is.
+    def log(self, event: Event) -> None:
+        name, fields = event.line()
+        if name == "started" and self._fleet_id:  # A restore must be able to tell whose log this is.
             fields["fleet_id"] = self._fleet_id
         if self._held_back is not None:
-            self._held_back.append((self.clock.now(), self.name, event, fields))
+            self._held_back.append((self.clock.now(), self.name, name, fields))
             return
         try:
-            self._events.write(self.clock.now(), self.name, event, fields)
+            self._events.write(self.clock.now(), self.name, name, fields)
         except OSError as error:
             end_if_disk_error(self.name, error)
             raise
         for listener in self.listeners:
-            listener(event, fields)
+            listener(name, fields)
 
     @contextmanager
     def logging_together(self) -> Iterator[None]:
@@ -203,7 +206,7 @@ class ProcessHost:
             print(f"{self.name} crashed at {self.now():.1f} s:", file=sys.stderr)
             traceback.print_exception(error)
             sys.stderr.flush()
-            self.log("failure", kind="crash", about=[self.name], jobs=[], error=repr(error))
+            self.log(Crash([self.name], [], error=repr(error)))
         finally:
             os._exit(1)
 

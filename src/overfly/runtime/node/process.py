@@ -34,6 +34,7 @@ from overfly.ground.site import SiteCore, site_core, station_core
 from overfly.ground.station import StationCore
 from overfly.ground.workers import workers_wanted
 from overfly.model.errors import Unavailable
+from overfly.model.events.event import ignore
 from overfly.model.timeouts import ROUND_WALL_S, STUCK_WALL_S
 from overfly.planning.moves import Proposer
 from overfly.processes.forks import fork
@@ -122,7 +123,7 @@ class NodeProcess:
             uvloop.run(self._as_satellite())
 
     def _fork_stand_in(self) -> None:
-        unlogged = Rejections(lambda *_, **__: None)  # An event file may have only one writer.
+        unlogged = Rejections(ignore)  # An event file may have only one writer.
         self._stand_in = StandInProcess(
             self._name, Identity(self._deployment.credentials, self._name, unlogged)
         )

@@ -16,6 +16,7 @@ from msgspec import Raw
 from overfly.aio.rpc import Channel, Message, Streams
 from overfly.model import codec
 from overfly.model.errors import Unavailable
+from overfly.model.events.event import Event, Log, PassedOn
 from overfly.model.future import Future
 from overfly.model.ports import Entry, Prefixes, Records
 from overfly.model.timeouts import RECORDS_WALL_S, SILENT_WALL_S
@@ -70,11 +71,11 @@ class RecordsProxy:
         self._ids = itertools.count()
         self._pending: dict[int, tuple[str, Future[Any], asyncio.TimerHandle]] = {}
 
-    async def run(self, log: Callable[..., None]) -> None:
+    async def run(self, log: Log) -> None:
         """Receive the results of pending calls, and log the API process's events. Raises EOFError on disconnection."""
         while message := await self._channel.receive():
             if isinstance(message, _Event):
-                log(message.event, **message.fields)
+                log(PassedOn(message.event, message.fields))
             elif isinstance(message, _Reply):
                 self._settle(message)
             elif message.id in self._pending:
@@ -144,9 +145,9 @@ class RecordsServer:
             self._say_if_working(call.id, outcome)
         raise EOFError("the API process has lost its site")
 
-    def log(self, event: str, **fields: object) -> None:
+    def log(self, event: Event) -> None:
         """Have the site log an event, since an event file may have only one writer."""
-        self._channel.send(_Event(event, fields))
+        self._channel.send(_Event(*event.line()))
 
     def _say_if_working(self, call_id: int, outcome: Future[Any]) -> None:
         def say() -> None:

@@ -16,6 +16,7 @@ from overfly.aio.rpc import Channel, Message
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.site import shard_core
 from overfly.ground.stream.messages import Direct, ToShard
+from overfly.model.events.event import ignore
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, ROUND_WALL_S
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.layout import Deployment
@@ -37,7 +38,7 @@ class ShardProcessHost:
         self.name, self.sealing_key = site, sealing_key(deployment.secret)
         self._fleet, self._contacts = deployment.fleet, contacts
         self.clock = MissionClock.open(deployment.folders.clock)
-        identity = Identity(deployment.credentials, site, Rejections(lambda *_, **__: None))
+        identity = Identity(deployment.credentials, site, Rejections(ignore))
         assert identity.calling  # That reads the keys.
         self.signing_key = identity.signing_key
         self._call = partial(open_stream, identity, deployment.layout.addresses("terrestrial"), FROM_SHARD)

@@ -12,6 +12,7 @@ from collections.abc import Callable
 from overfly.aio.duties import start_duty
 from overfly.aio.rpc import Channel, Message
 from overfly.model.errors import OverflyError
+from overfly.model.events.failures import Crash
 from overfly.model.overruns import log_overrun
 from overfly.model.ports import Seat, ShardLoss
 from overfly.model.timeouts import BEAT_WALL_S, FROZEN_WALL_S, HUNG_WALL_S
@@ -111,7 +112,7 @@ class ForkedShard:
             case Lagged():
                 self._shards.count_lag(message.rounds)
             case Crashed():
-                self._host.log("failure", kind="crash", about=[self._host.name], jobs=[], error=message.error)
+                self._host.log(Crash([self._host.name], [], message.error))
             case Overran():
                 log_overrun(self._host.log, self._host.name, message.lag_s, message.jobs)
 

@@ -7,6 +7,8 @@ from typing import ParamSpec
 
 from overfly.dtn.wire.bundles import Codec
 from overfly.dtn.wire.errors import Untrusted, WireError
+from overfly.model.events.event import Log
+from overfly.model.events.failures import BadBundle
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.fleets.variation import Variation
 from overfly.model.jobs.plan import Hop
@@ -76,7 +78,7 @@ class RadioContext:
     timeouts: Timeouts
     link_faults: LinkFaults
     codec: Codec
-    log: Callable[..., None]
+    log: Log
     identity: Identity
     proofs: Proofs | None
     """What makes and checks the HMACs that authenticate contacts on loopback, or None if contacts use TLS."""
@@ -103,7 +105,7 @@ class RadioContext:
             self.log_bad_bundle(peer, str(error))
 
     def log_bad_bundle(self, peer: str, detail: str) -> None:
-        self.log("failure", kind="bad_bundle", about=[peer], jobs=[], detail=detail)
+        self.log(BadBundle([peer], [], detail))
 
 
 def tell(callback: Callable[P, None], *args: P.args, **kwargs: P.kwargs) -> None:

@@ -26,6 +26,7 @@ from overfly.dtn.wire.errors import Unroutable, Untrusted, WireError
 from overfly.dtn.wire.messages import Reason
 from overfly.dtn.wire.reassembly import Reassembly
 from overfly.dtn.wire.tcpcl import Acknowledged, Greeted, Received, State
+from overfly.model.events.failures import PausedSender
 from overfly.model.fleets.contact import Contact
 from overfly.model.messaging.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
 from overfly.model.messaging.messages import SKEW_S
@@ -307,7 +308,7 @@ class Link:
         if self._frozen_s > before_s:
             self._pacer.delay(self._frozen_s - before_s, self._clock.now())
             if jobs := {b.piece.output.job for b in self._pacer.unsent() if isinstance(b, DataBundle)}:
-                self._radio.log("failure", kind="paused_sender", about=[self._radio.name], jobs=sorted(jobs))
+                self._radio.log(PausedSender([self._radio.name], sorted(jobs)))
 
     def _on_alarm(self) -> None:
         if self._clock.now() >= self._alarm_s:

@@ -24,6 +24,7 @@ from overfly.dtn.wire.errors import Untrusted, WireError
 from overfly.dtn.wire.messages import Reason
 from overfly.dtn.wire.tcpcl import Acknowledged, Greeted, Received
 from overfly.model.errors import OverflyError
+from overfly.model.events.event import Log
 from overfly.model.fleets.almanac import FIRST_VERSION
 from overfly.model.fleets.contact import Contact
 from overfly.model.fleets.fleet import Fleet
@@ -67,7 +68,7 @@ class Radio:
         clock: NodeClock,
         link_faults: LinkFaults,
         addresses: Mapping[str, tuple[str, int]],
-        log: Callable[..., None],
+        log: Log,
         meter: Path,
         identity: Identity,
         loopback_key: bytes | None,

@@ -8,6 +8,7 @@ from itertools import cycle
 
 from overfly.aio.rpc import Streams
 from overfly.contacts.plan import ContactPlan
+from overfly.model.events.event import ignore
 from overfly.processes.forks import fork
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.layout import Deployment
@@ -69,4 +70,4 @@ def _own_site(deployment: Deployment) -> str | None:
 
 
 def _identity(deployment: Deployment, name: str) -> Identity:
-    return Identity(deployment.credentials, name, Rejections(lambda *_, **__: None))
+    return Identity(deployment.credentials, name, Rejections(ignore))

@@ -18,6 +18,7 @@ from overfly.ground.sequencer.booking.triage import Priority, Triage
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.sharding.shards import Shards
 from overfly.model.errors import Unavailable
+from overfly.model.events.failures import CommandsHeldUp
 from overfly.model.future import Future
 from overfly.model.jobs.job import Job
 from overfly.model.jobs.plan import LostPlan, Plan, PlanChange, PlanRequest, Proposal
@@ -170,7 +171,7 @@ class PlannerQueue:
         state, recent_s = self._state, unsent.committed_s - self._state.wall(RECORDS_WALL_S)
         troubled = state.troubled_since(frozenset(), unsent.committed_s) - {host.name}
         if sites := [site for site in troubled if state.membership.heard_s(site) > recent_s]:
-            host.log("failure", kind="commands_held_up", about=sorted((host.name, *sites)), jobs=[job])
+            host.log(CommandsHeldUp(sorted((host.name, *sites)), [job]))
         else:
             log_overrun(host.log, host.name, lag_s, [job], "records")
 

@@ -38,6 +38,7 @@ from overfly.ground.sequencer.operators.vitals import Vitals
 from overfly.ground.stream.changes import FleetChanged
 from overfly.model.calls.audit_log import AnyEntry
 from overfly.model.errors import InputError, Unavailable
+from overfly.model.events.failures import WrongFleet
 from overfly.model.fleets.almanac import FIRST_VERSION, Almanac, FleetVersion, OrbitsChanged
 from overfly.model.fleets.file_description import HOW_TO_STATE
 from overfly.model.fleets.roster import RosterChange, refuse_retired, without_leavers
@@ -121,7 +122,7 @@ class Versions:
                 f"this site's fleet file is not the one that the fleet runs on ({changed}); start it with that one, "
                 f"or make the change with {HOW_TO_STATE}"
             )
-            host.log("failure", kind="fleet_changed", about=[], jobs=[], reason=reason)
+            host.log(WrongFleet([], [], reason))
             raise Unavailable(reason)
         self._start = start_on(host.upgraded_versions(stored, fleet), fleet, host.fleet_file, host.now())
         records = self._start.records
@@ -360,7 +361,7 @@ class Versions:
 
     def _log(self, versions: Sequence[FleetVersion]) -> None:
         for version in (version for version in versions if not version.squashed):
-            self._host.log("fleet_changed", **version.for_log())
+            self._host.log(version.for_log())
 
     def _follow(self, versions: Sequence[FleetVersion]) -> None:
         self._host.publisher.follow(versions, self._state.term.since_s)

@@ -48,6 +48,7 @@ from overfly.model.calls.preconditions import (
     version_of,
 )
 from overfly.model.errors import InputError, Outdated
+from overfly.model.events.fleet import AdmissionPaused, AdmissionResumed, OutagePlanned, OutageWithdrawn
 from overfly.model.jobs.job import Answer
 from overfly.model.operations.outage import PlannedOutage
 from overfly.model.operations.overview import Overview
@@ -201,13 +202,13 @@ class Admin:
         elif reason is None:
             await self._writer.enact(Act(now_s, by, "admission_resumed"), version, (PAUSE,))
             pause = admissions.pause = None
-            self._host.log("admission_resumed", by=by)
+            self._host.log(AdmissionResumed(by))
         else:
             pause = Pause(by, pause.since_s if pause else now_s, reason)
             act = Act(now_s, by, "admission_paused", detail=reason)
             await self._writer.enact(act, version | {PAUSE: codec.encode(pause)})
             admissions.pause = pause
-            self._host.log("admission_paused", by=by, reason=reason)
+            self._host.log(AdmissionPaused(by, reason))
         return pause
 
     async def _note_backup(self, mission_s: float, by: str) -> Answer:
@@ -230,7 +231,7 @@ class Admin:
         act = Act(self._host.now(), by, "outage_planned", outage.node, _span_of(outage))
         await self._writer.enact(act, version | {key_of(outage): codec.encode(outage)})
         self._state.publish(OutageAdded(outage))
-        self._host.log("outage_planned", about=[outage.node], from_s=outage.from_s, for_s=outage.for_s)
+        self._host.log(OutagePlanned([outage.node], outage.from_s, outage.for_s))
         self._shards.send_all(OutageAnnounced(outage.node))
         return Answer(201)
 
@@ -243,7 +244,7 @@ class Admin:
             act = Act(self._host.now(), by, "outage_withdrawn", node, _span_of(outage))
             await self._writer.enact(act, version, (key_of(outage),))
             self._state.publish(OutageRemoved(outage))
-        self._host.log("outage_withdrawn", about=[node])
+        self._host.log(OutageWithdrawn([node]))
         return Answer(200)
 
 

@@ -16,6 +16,8 @@ from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.stream.changes import PassesDenied
 from overfly.model import codec
 from overfly.model.calls.audit_log import AnyEntry
+from overfly.model.events import fleet as logged
+from overfly.model.events.fleet import DenialWithdrawn
 from overfly.model.jobs.job import Answer
 from overfly.model.operations.denial import MAX_DENIALS, Denial
 from overfly.model.ports import Records, SiteHost
@@ -72,7 +74,7 @@ class Denying:
         record = codec.encode(denials + self._left_of(withdrawn))
         await self._writer.change_settings([act], also | {_DENIALS: record}, ())
         if is_known:
-            self._host.log("denial_withdrawn", **denial.for_log())
+            self._host.log(DenialWithdrawn(*denial.for_log()))
         self._follow(denials + self._left_of(withdrawn))  # The write may have been slow.
         return Answer(200 if is_known else 201)
 
@@ -89,6 +91,6 @@ class Denying:
         """A new leader logs them all again, since the last may have died between a write and its event."""
         if (known := set(self._state.denied.denials)) != set(denials):
             for one in (one for one in denials if not (one in known or one.is_withdrawn)):
-                self._host.log("passes_denied", **one.for_log())
+                self._host.log(logged.PassesDenied(*one.for_log()))
             self._state.publish(PassesDenied(tuple(denials)))
             self._passes.deny(denials)

@@ -13,6 +13,7 @@ from overfly.ground.term import Term
 from overfly.model import codec
 from overfly.model.calls.audit_log import AnyEntry
 from overfly.model.errors import InputError
+from overfly.model.events.fleet import ForecastGiven
 from overfly.model.jobs.job import Answer
 from overfly.model.operations.cloud_forecast import GivenForecast
 from overfly.model.ports import Records, SiteHost
@@ -57,7 +58,7 @@ class Forecasts:
         given = GivenForecast(self._host.now(), asked.by, asked.forecast)
         act = AnyEntry(given.at_s, asked.by, "forecast_given")
         await self._writer.change_settings([act], also | {_FORECAST: codec.encode(given)}, ())
-        self._host.log("forecast_given", by=asked.by, until_s=asked.forecast.times_s[-1])
+        self._host.log(ForecastGiven(asked.by, until_s=asked.forecast.times_s[-1]))
         self._host.planners.foresee(given.forecast)
         self._is_new = True
         self.begin()

@@ -12,6 +12,7 @@ from overfly.ground.sequencer.live_jobs import LiveJobs
 from overfly.ground.sequencer.sharding.shards import ShardLink, Shards
 from overfly.ground.stream import messages as said
 from overfly.ground.uplink import Uplinks
+from overfly.model.events.event import PassedOn
 from overfly.model.future import Future
 from overfly.model.ports import Host
 
@@ -42,7 +43,7 @@ class Outlet:
     def _do(self, deed: said.Deed) -> None:
         match deed:
             case said.Log():
-                self._host.log(deed.event, **deed.fields)
+                self._host.log(PassedOn(deed.event, deed.fields))
             case said.Tell():
                 self._uplinks.tell(deed.station, deed.message)
             case said.Transmit():

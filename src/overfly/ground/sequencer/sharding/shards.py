@@ -47,8 +47,8 @@ class ShardLink(Link):
             seat, shards.term, self.receive, lambda how: shards.on_loss(self, how)
         )
 
-    def for_log(self) -> dict[str, object]:
-        return {"shard": self.number, "epoch": self.epoch, "site": self.seat.site}
+    def for_log(self) -> tuple[int, int, str]:
+        return self.number, self.epoch, self.seat.site
 
     def is_stuck_after(self, wall_s: float) -> bool:
         self._silent_wall_s += wall_s

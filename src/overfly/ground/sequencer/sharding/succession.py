@@ -25,6 +25,7 @@ from overfly.ground.sequencer.sharding.seats import Seats
 from overfly.ground.sequencer.sharding.shards import ShardLink, Shards
 from overfly.ground.stream import messages as said
 from overfly.ground.stream.link import in_time
+from overfly.model.events.sites import ShardLost, ShardMoved, ShardReplaced, ShardResumed, ShardStarted
 from overfly.model.future import Future
 from overfly.model.ports import ShardLoss, SiteHost, next_turn, sleep
 from overfly.model.timeouts import BEAT_WALL_S, SILENT_WALL_S
@@ -91,7 +92,7 @@ class Succession:
         if may_have_shards and (owner := self._seats.to_move_to(beat.station, self._is_idle)):
             if not self._is_idle(owner):
                 self._note_lost_tries(owner)
-            self._give_to_heir(owner, "shard_moved")
+            self._give_to_heir(owner, ShardMoved)
 
     def _is_idle(self, owner: ShardLink) -> bool:
         is_unasked = owner.is_quiet and owner.undecided_s == math.inf
@@ -121,13 +122,13 @@ class Succession:
     def _replace(self, lost: ShardLink, how: ShardLoss) -> None:
         if not lost.is_open:
             return
-        self._host.log("shard_lost", **lost.for_log(), how=how)
+        self._host.log(ShardLost(*lost.for_log(), how))
         self._seats.avoid(lost.seat.site)
         if self._has_begun:
             self._note_lost_tries(lost)
-        self._give_to_heir(lost, "shard_replaced")
+        self._give_to_heir(lost, ShardReplaced)
 
-    def _give_to_heir(self, old: ShardLink, event: str) -> None:
+    def _give_to_heir(self, old: ShardLink, event: type[ShardStarted]) -> None:
         """Start a shard in place of `old`, and log `event` once it has the jobs."""
         state = self._state
         heir = self._shards.start(old.number, state.term, self._seats.site_for(old.number))
@@ -139,14 +140,14 @@ class Succession:
         old.close()
         state.term.spawn(partial(self._settle, heir, event))
 
-    async def _settle(self, heir: ShardLink, event: str) -> None:
+    async def _settle(self, heir: ShardLink, event: type[ShardStarted]) -> None:
         turns = self._admissions.abandon_turns(heir)
         await self._jobs.settle(heir)
         for turn in turns:
             turn.resolve(None)
         await self._hand_over(heir, event)
 
-    async def _hand_over(self, owner: ShardLink, event: str | None = None) -> None:
+    async def _hand_over(self, owner: ShardLink, event: type[ShardStarted] | None = None) -> None:
         account = self._accounts.pop(owner, None)
         followed = {job.record.key: job for job in account.jobs} if account else {}
         jobs = {key: job for key, job in self._jobs.saved.items() if self._shards.of(key) is owner}
@@ -162,10 +163,8 @@ class Succession:
         if not owner.is_open:
             return
         if event:
-            self._host.log(event, **owner.for_log(), jobs=len(jobs))
+            self._host.log(event(*owner.for_log(), len(jobs)))
         elif account:
-            self._host.log(
-                "shard_resumed", **owner.for_log(), jobs=len(jobs), kept=len(jobs) - len(inherited)
-            )
+            self._host.log(ShardResumed(*owner.for_log(), len(jobs), kept=len(jobs) - len(inherited)))
         owner.process.send(said.Begin(tuple(key for key in followed if key not in jobs)))
         owner.open()

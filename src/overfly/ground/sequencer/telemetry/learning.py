@@ -15,6 +15,7 @@ from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.stream.changes import Learned, SlipsRecalled
 from overfly.model import codec
 from overfly.model.codec import Extensible
+from overfly.model.events.fleet import Drifted, DriftEnded
 from overfly.model.messaging.messages import Telemetry
 from overfly.model.operations.performance import SURE_SAMPLES, Comparison, Factor
 from overfly.model.ports import Entry, SiteHost, sleep
@@ -129,10 +130,10 @@ class Learning:
         for key, declared, observed, factor in self._figures():
             if key not in self._drifted and self._has_drifted(factor):
                 self._drifted.append(key)
-                self._host.log("drifted", key=key, declared=declared, observed=round(observed, 6))
+                self._host.log(Drifted(key, declared, observed=round(observed, 6)))
             elif key in self._drifted and abs(factor.mean - 1) < self._policy.drift_share / 2:
                 self._drifted.remove(key)
-                self._host.log("drift_ended", key=key, declared=declared, observed=round(observed, 6))
+                self._host.log(DriftEnded(key, declared, observed=round(observed, 6)))
 
     def _has_drifted(self, factor: Factor) -> bool:
         if factor.samples < SURE_SAMPLES:

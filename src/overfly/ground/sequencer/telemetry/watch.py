@@ -24,6 +24,7 @@ from overfly.ground.sequencer.telemetry.read_telemetry import ReadTelemetry
 from overfly.ground.stream import messages as said
 from overfly.ground.stream.changes import ChargeReported, Heard, Missed, OverdueGivenUp
 from overfly.ground.uplink import Uplinks
+from overfly.model.events.failures import NodeDown, StationSilent
 from overfly.model.messaging.messages import (
     MissedContact,
     Poll,
@@ -154,7 +155,7 @@ class FleetWatch:
         for node in changed:
             self._incidents.review(node, self._state.detector.heard_s(node))
             if node in self._state.detector.down:
-                self._host.log("failure", kind="node_down", about=[node], jobs=[])
+                self._host.log(NodeDown([node], []))
         return changed
 
     def _node_changed(self, node: str) -> None:
@@ -181,7 +182,7 @@ class FleetWatch:
             for station in sorted(unreachable ^ before):
                 self._incidents.review(station)
             for station in sorted(unreachable - before):
-                self._host.log("failure", kind="station_silent", about=[station], jobs=[])
+                self._host.log(StationSilent([station], []))
                 self._incidents.node_failure("station_silent", station, state.site, state.now_s)
                 self._node_changed(station)
             for station in sorted((before - unreachable) & state.fleet.working_stations):

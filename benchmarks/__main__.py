@@ -12,6 +12,7 @@ from overfly.model.errors import OverflyError
 
 NAMES = (
     "main_job",
+    "time_spent",
     "overload",
     "stage",
     "slow_machine",

@@ -101,6 +101,7 @@ def print_latencies(logs: Sequence[JobLog]) -> None:
             *minutes((s.wait_s for s in group), ranks),
         )
         for label, group in groups.items()
+        if group
     ]
     print_table(("latency, min", "jobs", "undelivered", *(f"p{rank}" for rank in ranks)), rows)
 

@@ -31,7 +31,7 @@ def cpu_by_kind(fleet: Fleet) -> Iterator[dict[str, float]]:
         over.set()
         sampler.join()
     for name, cpu_s in latest.values():
-        totals[_kind(name, fleet)] += cpu_s
+        totals[kind_of(name, fleet)] += cpu_s
 
 
 def cpu_so_far(fleet: Fleet) -> dict[str, float]:
@@ -39,11 +39,11 @@ def cpu_so_far(fleet: Fleet) -> dict[str, float]:
     totals = defaultdict[str, float](float)
     for process in psutil.Process().children(recursive=True):
         with suppress(psutil.Error):
-            totals[_kind(process.name(), fleet)] += sum(process.cpu_times()[:2])
+            totals[kind_of(process.name(), fleet)] += sum(process.cpu_times()[:2])
     return totals
 
 
-def _kind(name: str, fleet: Fleet) -> str:
+def kind_of(name: str, fleet: Fleet) -> str:
     if name in fleet.sites:
         return f"site {name}"
     if name in fleet.index:

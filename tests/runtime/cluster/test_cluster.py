@@ -37,6 +37,7 @@ from overfly.runtime.etcd.copies import RECORDS_FOLDER, Copies, write_first_copy
 from overfly.runtime.etcd.state import Snapshot
 from overfly.runtime.migrations.adoption import adopt
 from overfly.runtime.node import process
+from overfly.runtime.node.database import DATABASE
 from overfly.runtime.node.disk import SqliteDisk
 from overfly.security.trust import read_maker_keys, sealing_key
 from tests.fleets import SMALL
@@ -572,6 +573,27 @@ def test_each_copy_of_the_records_names_its_cluster_though_it_loses_any_one_file
         start_up_to_its_nodes(bundle.folder, data)
         (tmp_path / "aside").rename(path)
         next(data.glob("disks/nodes/*/cluster")).unlink()
+
+
+@pytest.mark.parametrize("is_salvaged", [False, True])
+def test_a_new_sites_database_names_its_cluster_though_all_other_files_are_lost(
+    bundle: HostBundle, tmp_path: Path, is_salvaged: bool
+) -> None:
+    credentials.create(anew := tmp_path / "anew", SMALL, bundle.cluster)
+    start_up_to_its_nodes(bundle.folder, data := tmp_path / "data")
+    folder = records_in(data, bundle).parent
+    if is_salvaged:
+        (folder / DATABASE).write_bytes(b"garbled" * 999)
+    with closing(SqliteDisk(folder, cluster=bundle.id)):
+        killed = (folder / DATABASE).read_bytes()
+    for left, is_refused_to_others in (killed, True), (b"", False):
+        shutil.rmtree(folder)
+        folder.mkdir()
+        (folder / DATABASE).write_bytes(left)
+        if is_refused_to_others:
+            with pytest.raises(InputError, match="names no cluster"):
+                start_up_to_its_nodes(anew, data)
+        start_up_to_its_nodes(bundle.folder, data)
 
 
 @pytest.mark.parametrize("has_ids", [True, False])

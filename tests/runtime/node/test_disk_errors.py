@@ -27,7 +27,7 @@ def host(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[ports.Proc
         monkeypatch.setattr(ports, part, Mock())
     ports.MissionClock.open().now.return_value = 0.0
     monkeypatch.setattr(os, "_exit", sys.exit)
-    deployment = MagicMock(secret=b"secret")
+    deployment = MagicMock(secret=b"secret", fleet_id="")
     deployment.folders.record, deployment.folders.node.return_value = None, tmp_path
     deployment.folders.open_events().write.side_effect = FULL
     with closing((host := ports.ProcessHost(deployment, "north", Mock())).disk):

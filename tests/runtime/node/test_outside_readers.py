@@ -30,8 +30,8 @@ def test_a_disk_does_not_open_while_a_reader_keeps_it_on_its_old_log(
 ) -> None:
     """That log may end in a commit whose sync has failed, and a power cut would then lose all that follows it."""
 
-    def impatient(path: Path) -> sqlite3.Connection:
-        (db := connect(path)).execute("PRAGMA busy_timeout = 0")
+    def impatient(path: Path, cluster: str) -> sqlite3.Connection:
+        (db := connect(path, cluster)).execute("PRAGMA busy_timeout = 0")
         return db
 
     monkeypatch.setattr(disk_module, "connect", impatient)

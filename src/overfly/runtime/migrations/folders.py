@@ -85,7 +85,7 @@ def take_over(data: Path, deployment: Deployment, nodes: Sequence[str]) -> None:
             upgrade_files(deployment.folders, name)
             if (folder / DATABASE).exists():
                 storage_mb = deployment.fleet.capabilities[name].storage_mb
-                with closing(SqliteDisk(folder, storage_mb=storage_mb)) as disk:
+                with closing(SqliteDisk(folder, storage_mb=storage_mb, cluster=deployment.fleet_id)) as disk:
                     upgrade_disk(disk, deployment)
 
 

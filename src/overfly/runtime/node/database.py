@@ -1,6 +1,7 @@
 """The files of a node's disk, the tables in its database, and which of SQLite's errors mean damage."""
 
 import sqlite3
+import zlib
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -34,7 +35,6 @@ TABLES = (
 SMALL_CACHE = "PRAGMA cache_size = -200"
 """Limits SQLite's cache to 200 kB. It would grow to 2 MB in each satellite, with pages that the kernel has too."""
 _SETTINGS = f"""
-PRAGMA page_size = {PAGE_BYTES};
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
 PRAGMA secure_delete = OFF;
@@ -42,6 +42,9 @@ PRAGMA cell_size_check = ON;
 PRAGMA wal_autocheckpoint = 1024;
 {SMALL_CACHE};
 """
+
+_APPLICATION_ID = slice(68, 72)
+"""The bytes of SQLite's file header that hold `application_id` (sqlite.org/fileformat.html)."""
 
 ERRORS = (sqlite3.DatabaseError, UnicodeDecodeError, MemoryError)
 """The exceptions that the `sqlite3` module can raise for a damaged file.
@@ -66,13 +69,34 @@ def is_damage(error: BaseException) -> bool:
     return isinstance(error, ERRORS) and (code in _READ_ERRORS or code & 0xFF not in _NO_DAMAGE)
 
 
-def connect(path: Path) -> sqlite3.Connection:
-    """Open a database for its one writer, and give it its tables if it is new."""
+def connect(path: Path, cluster: str = "") -> sqlite3.Connection:
+    """Open a database for its one writer. A new one gets its tables, and states its `cluster` with its first write."""
     db = sqlite3.connect(path, isolation_level="IMMEDIATE", timeout=30)
+    db.execute(f"PRAGMA page_size = {PAGE_BYTES}")
+    if cluster and not path.stat().st_size:
+        db.execute(f"PRAGMA application_id = {_id_of(cluster)}")
     db.executescript(_SETTINGS)
     if not tables_of(db):
         db.executescript(f"BEGIN; {'; '.join(TABLES)}; INSERT INTO totals VALUES (0, '0'); COMMIT;")
     return db
+
+
+def may_be_foreign(path: Path, cluster: str) -> bool:
+    """Return whether a database has been written, and does not state `cluster`. It needs no other file for that.
+
+    Do not call this in a process that has the database open, since closing the file would drop SQLite's locks.
+    """
+    try:
+        with path.open("rb") as file:
+            header = file.read(_APPLICATION_ID.stop)
+    except OSError:
+        return path.exists()
+    return bool(header) and int.from_bytes(header[_APPLICATION_ID]) != _id_of(cluster)
+
+
+def _id_of(cluster: str) -> int:
+    """It is positive, since SQLite's field has a sign, and is 0 in a database that states nothing."""
+    return zlib.crc32(cluster.encode()) >> 1 | 1
 
 
 def open_from_outside(folder: Path, mode: str = "ro", timeout_s: float = 0) -> sqlite3.Connection:

@@ -102,11 +102,16 @@ class _Guard:
 
 class SqliteDisk:
     def __init__(
-        self, folder: Path, stop: Callable[[str], NoReturn] = _raise, storage_mb: float = math.inf
+        self,
+        folder: Path,
+        stop: Callable[[str], NoReturn] = _raise,
+        storage_mb: float = math.inf,
+        cluster: str = "",
     ) -> None:
         """Open the disk, and salvage it first if it is damaged. `stop` is called for damage that is found later.
 
-        `storage_mb` is the size of a satellite's store, which a salvage does not overfill.
+        `storage_mb` is the size of a satellite's store, which a salvage does not overfill. A new database
+        states `cluster`.
         """
         self._storage_mb = storage_mb
         self.on_error: Callable[[Exception], None] = lambda _: None
@@ -119,10 +124,10 @@ class SqliteDisk:
         try:
             self._inventory, self._commits, named = _verify_all(folder)
         except (Damaged, *ERRORS) as error:
-            salvage(folder, _note_damage(folder, error), storage_mb)
+            salvage(folder, _note_damage(folder, error), storage_mb, cluster)
             self._inventory, self._commits, named = _verify_all(folder)
         with self._guard:
-            self._db = connect(folder / DATABASE)
+            self._db = connect(folder / DATABASE, cluster)
         if isinstance(self._inventory, StoredInventory):
             self._inventory.db = self._db
         self._counter = os.open(folder / COMMITS, os.O_WRONLY | os.O_CREAT, 0o600)

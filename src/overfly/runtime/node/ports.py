@@ -93,7 +93,10 @@ class ProcessHost:
         hardware = self.true_orbits.roster(fleet, self.clock.now()).capabilities.get(name)
         try:
             self.disk = SqliteDisk(
-                folders.node(name), self._stop_for_damage, (hardware or fleet.capabilities[name]).storage_mb
+                folders.node(name),
+                self._stop_for_damage,
+                (hardware or fleet.capabilities[name]).storage_mb,
+                cluster=self._fleet_id,
             )
         except (Damaged, OSError, sqlite3.Error) as error:
             print(f"{name} restarts, since it cannot open its disk: {error}.", file=sys.stderr, flush=True)

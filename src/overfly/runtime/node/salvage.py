@@ -71,11 +71,11 @@ _ROUNDING_MB = 1e-6
 _Blob = tuple[Row, bytes | None]
 
 
-def salvage(folder: Path, finding: str, storage_mb: float = math.inf) -> None:
+def salvage(folder: Path, finding: str, storage_mb: float = math.inf, cluster: str = "") -> None:
     """Rebuild the damaged disk in `folder` from its intact rows.
 
     `finding` describes the damage. It is stored under `DAMAGE` on the new disk, for the node to act on. `storage_mb`
-    is the size of the node's store, which pieces that come back must fit.
+    is the size of the node's store, which pieces that come back must fit. The new database states `cluster`.
     """
     aside = folder / SET_ASIDE
     shutil.rmtree(aside, ignore_errors=True)
@@ -84,7 +84,7 @@ def salvage(folder: Path, finding: str, storage_mb: float = math.inf) -> None:
     drop_unfinished_remains(folder)
     holes = copy_database(folder, aside)
     files = {path.name for path in (folder / BLOBS).iterdir()}
-    with _replacement(folder) as new:
+    with _replacement(folder, cluster) as new:
         taken: set[int] = set()
         _fill(new, (b for b in _gather(aside, taken) if b[0].file is None or b[0].file in files))
         gone_through = [old for old in all_remains(folder) if _bring_back(old, folder, new, storage_mb)]
@@ -173,11 +173,11 @@ def _bring_back(remains: Remains, folder: Path, db: sqlite3.Connection, storage_
 
 
 @contextmanager
-def _replacement(folder: Path) -> Iterator[sqlite3.Connection]:
+def _replacement(folder: Path, cluster: str) -> Iterator[sqlite3.Connection]:
     draft = folder / _DRAFT
     shutil.rmtree(draft, ignore_errors=True)
     draft.mkdir(mode=0o700)
-    with closing(connect(draft / DATABASE)) as db:
+    with closing(connect(draft / DATABASE, cluster)) as db:
         yield db
         total = sum(checksum for (checksum,) in db.execute("SELECT checksum FROM blobs"))
         db.execute("UPDATE totals SET checksum = ?", (str(total),))

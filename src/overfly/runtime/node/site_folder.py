@@ -1,7 +1,7 @@
 """Keeps a cluster's control site from starting on a folder that nothing shows to be that cluster's own.
 
 The folder names the cluster, and so does each copy of the job records in it, since either can be copied without the
-other, or outlast the host's status.
+other, or outlast the host's status. The database states it too, so no loss of other files can disown it.
 """
 
 from pathlib import Path
@@ -17,7 +17,7 @@ from overfly.runtime.etcd.owner import (
     refuse_another,
     write_owner,
 )
-from overfly.runtime.node.database import DATABASE
+from overfly.runtime.node.database import DATABASE, may_be_foreign
 
 
 def check_site(folder: Path, owner: Owner) -> None:
@@ -25,12 +25,12 @@ def check_site(folder: Path, owner: Owner) -> None:
     refuse_another(folder, copies := _copies(folder), owner)
     if any(Copy(copy).has_records and not is_named(copy) for copy in copies):
         raise of_no_cluster(folder)
-    if (folder / DATABASE).exists() and not any(map(is_named, [folder, *copies])):
+    if may_be_foreign(folder / DATABASE, owner.cluster) and not any(map(is_named, [folder, *copies])):
         raise of_no_cluster(folder)
 
 
 def name_site(folder: Path, owner: Owner) -> None:
-    """Name a site's folder. Raise `OSError` if that fails and it has no database, since a new one would be refused."""
+    """Name a site's folder. Raise `OSError` if that fails and it has no database, so that no other cluster takes it."""
     if read_owner(folder / OWNER) is None:
         try:
             folder.mkdir(parents=True, exist_ok=True)

@@ -26,6 +26,8 @@ NAMES = (
     "fresh_orbits",
     "year",
     "full_size",
+    "contact",
+    "download",
     "cloud_mask",
     "many_machines",
     "fault_check",

@@ -1,4 +1,6 @@
 import math
+import sys
+from collections import Counter
 from itertools import permutations
 
 import pytest
@@ -441,3 +443,28 @@ def test_a_spare_takes_its_time_from_the_job_that_is_due_last() -> None:
         link.offer_data_bundle(replace(booked, piece=replace(booked.piece, expires_s=expires_s)), 0)
     link.offer_data_bundle(pressing(9), 0)
     assert [sequence for _, sequence in command(link)] == [0, 2, 9]
+
+
+@pytest.mark.parametrize("case", ["one slot", "a slot each", "booked again", "two late jobs"])
+def test_the_work_for_each_piece_does_not_grow_with_the_queue(case: str) -> None:
+    def steps_for(count: int) -> int:
+        bundles = []
+        for i in range(count):
+            start_s = 10 * (i % (count // 2) if case == "booked again" else i)
+            bundle = data_bundle(i, slot=(0, 10 * count) if case == "one slot" else (start_s, start_s + 10))
+            if i >= count // 2 and case in ("booked again", "two late jobs"):
+                piece = replace(bundle.piece, output=replace(bundle.piece.output, job="other"))
+                bundle = replace(bundle, piece=piece, source_route=replace(bundle.source_route, issued_s=4.0))
+            bundles.append(bundle)
+        link, steps = pacer(100 * count), Counter[str]()
+        sys.setprofile(lambda _frame, event, _: steps.update([event]))
+        try:
+            for bundle in bundles:
+                link.offer_data_bundle(bundle, 1 if case == "two late jobs" else 0)
+            sent = command(link)
+        finally:
+            sys.setprofile(None)
+        assert len(sent) == count
+        return steps["call"] + steps["c_call"]
+
+    assert steps_for(800) < 4.4 * steps_for(200)

@@ -24,7 +24,6 @@ has had its airtime.
 - Time for which the sender was frozen does not count as airtime: see `delay`.
 """
 
-import heapq
 import math
 from collections import deque
 from collections.abc import Callable
@@ -33,6 +32,7 @@ from itertools import pairwise
 from msgspec.structs import replace
 
 from overfly.dtn.hold_ups import ContactWatch, JitterWatch
+from overfly.dtn.slot_queue import Queued, SlotQueue, overlaps
 from overfly.model.events.event import Log, ignore
 from overfly.model.fleets.contact import Contact
 from overfly.model.fleets.fleet import Fleet
@@ -42,8 +42,6 @@ from overfly.model.messaging.bundles import Bundle, ControlBundle, CustodySignal
 SLOT_GRACE_S = 20
 """How far past its slot's end a data bundle may finish and still keep the slot's priority. This absorbs jitter."""
 
-_Queued = tuple[float, int, float, DataBundle]
-"""A queue entry: the start of the bundle's slot, its turn among equals, when it was offered, and the bundle."""
 _AHEAD = 2**62
 
 
@@ -84,14 +82,14 @@ class Pacer:
         self._untimed: float | None = rate_factor
         self._control: deque[tuple[float, ControlBundle | CustodySignal]] = deque()
         self._control_free_s = -math.inf
-        self._waiting: list[_Queued] = []
+        self._waiting = SlotQueue()
         self._too_long: list[DataBundle] = []
         self._withdrawn: set[int] = set()
         """The sequence numbers of the data bundles whose slots have gone to later bookings, or that have given way."""
-        self._on_air: _Queued | None = None
+        self._on_air: Queued | None = None
         self._ends_s = math.inf
         self._woke_s = -math.inf
-        self._has_had_taker = False
+        self._may_have_taker = False
         self._close_guard_s = fleet.settings.close_guard_s
 
     def offer_control(self, bundle: ControlBundle | CustodySignal, size_bytes: int, now_s: float) -> None:
@@ -122,14 +120,14 @@ class Pacer:
         if self._slot_s(data_bundle, ends_s) < math.inf:
             self._withdraw_earlier_bookings(data_bundle)
         if data_bundle.source_route.takes_time:
-            self._has_had_taker = True
+            self._may_have_taker = True
         slot_s = self._slot_s(data_bundle, ends_s)
-        heapq.heappush(self._waiting, (slot_s, _turn(data_bundle), now_s, data_bundle))
+        self._waiting.add((slot_s, _turn(data_bundle), now_s, data_bundle))
         if self._on_air is None:
             self._start_next(now_s)
         else:
             if (ranked := self._giving_way(self._on_air, self._ends_s)) is not self._on_air:
-                self._on_air, slot_s = ranked, self._waiting[0][0]
+                self._on_air, slot_s = ranked, self._waiting.entries[0][0]
             self._preempt(slot_s, now_s)
 
     def delay(self, frozen_s: float, now_s: float) -> None:
@@ -147,15 +145,15 @@ class Pacer:
         self._ends_s += frozen_s
         _, sequence, offered_s, data_bundle = self._on_air
         self._on_air = self._slot_s(data_bundle, self._ends_s), sequence, offered_s, data_bundle
-        self._waiting = sorted(
+        self._waiting = SlotQueue(
             (self._slot_s(waiting, now_s + self._airtime_s(waiting)), _turn(waiting), now_s, waiting)
-            for *_, waiting in self._waiting
+            for *_, waiting in self._waiting.entries
         )
         if self._ends_s > self._closes_s:
             self._give_up(data_bundle, offered_s, self._ends_s)
             self._start_next(now_s)
-        elif self._waiting:
-            self._preempt(self._waiting[0][0], now_s)
+        elif self._waiting.entries:
+            self._preempt(self._waiting.entries[0][0], now_s)
 
     def next_s(self) -> float:
         """Return the time at which `take` will next return a bundle, or infinity if the link is idle."""
@@ -220,24 +218,26 @@ class Pacer:
 
     def _withdraw_earlier_bookings(self, new: DataBundle) -> None:
         """Wherever the slot of `new` overlaps that of a queued bundle, take it from the one that was booked earlier."""
-        slot, issued_s = new.source_route.route[0], new.source_route.issued_s
-        withdrawn = set()
-        for start_s, sequence, _, other in self._queued():
-            route = other.source_route
-            if start_s < slot.end_s and slot.start_s < route.route[0].end_s and route.issued_s != issued_s:
-                withdrawn.add(sequence if route.issued_s < issued_s else new.sequence)
-        if withdrawn:
-            self._withdraw(withdrawn)
-            self._waiting = sorted((math.inf, *q[1:]) if q[1] in withdrawn else q for q in self._waiting)
-            if self._on_air is not None and self._on_air[1] in withdrawn:
-                self._on_air = math.inf, *self._on_air[1:]
+        route = new.source_route
+        rivals = list(self._waiting.rivals_of(route))
+        if self._on_air is not None and overlaps(self._on_air, route):
+            rivals.append(self._on_air)
+        for rival in rivals:
+            if rival[-1].source_route.issued_s > route.issued_s:
+                self._withdraw({new.sequence})
+                continue
+            self._withdraw({rival[1]})
+            if rival is self._on_air:
+                self._on_air = math.inf, *rival[1:]
+            else:
+                self._waiting.take_slot_from(rival)
 
     def _withdraw(self, sequences: set[int]) -> None:
         self._withdrawn |= sequences
         self._jitter.forget(sequences)
 
-    def _queued(self) -> list[_Queued]:
-        return [*self._waiting, self._on_air] if self._on_air else self._waiting
+    def _queued(self) -> list[Queued]:
+        return [*self._waiting.entries, self._on_air] if self._on_air else self._waiting.entries
 
     def _preempt(self, slot_s: float, now_s: float) -> None:
         """Requeue the data bundle being sent if it would delay a waiting bundle whose slot starts at `slot_s`."""
@@ -246,17 +246,19 @@ class Pacer:
         grace_s = SLOT_GRACE_S if self._watch.is_behind and self._on_air[0] < math.inf else 0
         if self._ends_s <= max(slot_s, now_s) + grace_s:
             return
-        if self._on_air[-1].source_route.takes_time and self._yields_to_spares(self._waiting[0], now_s):
-            heapq.heapreplace(self._waiting, (math.inf, *self._waiting[0][1:]))
-            self._preempt(self._waiting[0][0], now_s)
+        if self._on_air[-1].source_route.takes_time and self._yields_to_spares(
+            self._waiting.entries[0], now_s
+        ):
+            self._waiting.take_slot_from(self._waiting.entries[0])
+            self._preempt(self._waiting.entries[0][0], now_s)
         else:
-            heapq.heappush(self._waiting, self._on_air)
+            self._waiting.add(self._on_air)
             self._start_next(now_s)
 
     def _start_next(self, start_s: float) -> None:
         self._on_air, self._ends_s = None, math.inf
-        while self._waiting:
-            queued = heapq.heappop(self._waiting)
+        while self._waiting.entries:
+            queued = self._waiting.pop()
             *_, offered_s, data_bundle = queued
             if data_bundle.is_deleted:
                 continue
@@ -264,27 +266,28 @@ class Pacer:
             if ends_s > self._closes_s:
                 self._give_up(data_bundle, offered_s, ends_s)
             elif (turn := _turn(data_bundle)) > queued[1]:
-                heapq.heappush(self._waiting, (math.inf, turn, *queued[2:]))
+                self._waiting.add((math.inf, turn, *queued[2:]))
             elif self._yields_to_spares(queued, start_s):
-                heapq.heappush(self._waiting, (math.inf, *queued[1:]))
+                self._waiting.add((math.inf, *queued[1:]))
             elif (ranked := self._giving_way(queued, ends_s)) is not queued:
-                heapq.heappush(self._waiting, ranked)
+                self._waiting.add(ranked)
             else:
                 self._on_air, self._ends_s = queued, ends_s
                 return
 
-    def _yields_to_spares(self, queued: _Queued, start_s: float) -> bool:
+    def _yields_to_spares(self, queued: Queued, start_s: float) -> bool:
         """Withdraw a piece's slot, and return True, if that lets a spare cross which may take it."""
         slot_s, *_, booked = queued
-        if slot_s == math.inf or not self._has_had_taker:
+        if slot_s == math.inf or not self._may_have_taker:
             return False
         left_s = self._closes_s - self._close_guard_s - start_s
         ranked = sorted(self._queued(), key=lambda q: (q is not self._on_air, q[1]))
+        self._may_have_taker = any(q[-1].source_route.takes_time for q in (queued, *ranked))
         takers = [q for q in ranked if q[-1].takes_time_of(booked)]
         if not takers or any(q[-1].piece == booked.piece for q in takers):
             return False  # A piece that has a spare makes the second copy itself.
         needed_s, spares = self._airtime_s(booked), []
-        for later in (q[-1] for q in self._waiting if q[0] < math.inf and not q[-1].is_deleted):
+        for later in (q[-1] for q in self._waiting.entries if q[0] < math.inf and not q[-1].is_deleted):
             if not any(q[-1].takes_time_of(later) for q in takers):
                 left_s -= self._airtime_s(later)
             elif later.piece.expires_s < booked.piece.expires_s:  # Its job is due sooner.
@@ -300,7 +303,7 @@ class Pacer:
             self._watch.gave_way(booked, pressing)
         return True
 
-    def _giving_way(self, queued: _Queued, ends_s: float) -> _Queued:
+    def _giving_way(self, queued: Queued, ends_s: float) -> Queued:
         """Return `queued`, or the same without its slot if ending so late would harm another job's piece.
 
         Nothing would name that job, unless this contact is itself to blame.
@@ -308,7 +311,10 @@ class Pacer:
         slot_s, sequence, _, late = queued
         if slot_s == math.inf or ends_s <= late.source_route.route[0].end_s or self._watch.is_behind:
             return queued
-        for start_s, *_, other in sorted(entry for entry in self._waiting if slot_s <= entry[0] < math.inf):
+        question = late.piece.output.job, self._airtime_s(late), self._is_held_up(late)
+        first, ends_s = self._waiting.walk(question, slot_s, ends_s)
+        for place in range(first, len(self._waiting.entries)):
+            start_s, *_, other = self._waiting.entries[place]
             if ends_s <= start_s:
                 break
             ends_s += self._airtime_s(other)
@@ -320,6 +326,7 @@ class Pacer:
             if is_harmed and other.piece.output.job != late.piece.output.job:
                 self._withdrawn.add(sequence)
                 return math.inf, *queued[1:]
+            self._waiting.passed(ends_s)
         return queued
 
     def _misses_a_contact(self, data_bundle: DataBundle, ends_s: float) -> bool:

@@ -22,7 +22,7 @@ from overfly.processes.forks import fork
 from overfly.runtime.supervision import raise_priority
 
 _NEW_NETWORK, _TUN_SET, _TUN_WITHOUT_HEADER = 0x40000000, 0x400454CA, 0x1001
-_NET, _MTU, _IP_VERSION, _LAST_BYTE_OF_DESTINATION = "10.77.0", 1500, 4, 19
+_NET, _MTU, _IP_VERSION, _LAST_BYTE_OF_DESTINATION = "10.203.0", 1500, 4, 19
 CLIENTS = "clients"
 
 

@@ -72,6 +72,13 @@ def killed_once(inputs, context):
         os.kill(os.getpid(), signal.SIGKILL)
     return mosaic(inputs, context)
 
+def loses_its_monitor(inputs, context):
+    with (HERE / "tries").open("a") as tries: tries.write("x")
+    if len((HERE / "tries").read_text()) <= int((HERE / "kills").read_text()):
+        os.kill(os.getppid(), signal.SIGKILL)
+        time.sleep(1e6)
+    return mosaic(inputs, context)
+
 def waits(inputs, context):
     (HERE / f"waiting-{os.getpid()}").touch()
     while not (HERE / "go").exists(): time.sleep(0.01)

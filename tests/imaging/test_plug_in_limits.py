@@ -1,5 +1,6 @@
 """A plug-in's step in its child process: every way in which it can end, and what it leaves behind."""
 
+import asyncio
 import os
 import signal
 import subprocess
@@ -12,10 +13,13 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+from overfly.aio.bridge import awaited
 from overfly.imaging.imager import Imager, check_ops
 from overfly.imaging.registry import installed_plug_ins
 from overfly.model.errors import InputError, OverflyError
 from overfly.model.fleets.fleet import Fleet, OpCost
+from overfly.model.ports import PlugInCall
+from overfly.runtime.node.plug_ins import MOST_TRIES, ForkedPlugIns
 from tests.cluster.fleets import eventually, survivors
 from tests.imaging.scenes import FARMLAND, capture, fleet_with
 from tests.plug_ins import FAILURES, install
@@ -101,6 +105,19 @@ def test_what_a_plug_in_leaves_running_ends_with_its_step(op: str, tmp_path: Pat
 @pytest.mark.parametrize("op", ["killed_once"], indirect=True)
 def test_a_kill_by_the_host_is_not_held_against_the_plug_in(op: str) -> None:
     assert compute(op)
+
+
+@pytest.mark.parametrize("op", ["loses_its_monitor"], indirect=True)
+def test_a_step_whose_monitor_is_killed_runs_again_but_not_for_ever(op: str, tmp_path: Path) -> None:
+    async def run(kills: int) -> bytes:
+        (tmp_path / "kills").write_text(str(kills))
+        (tmp_path / "tries").write_text("")
+        call = PlugInCall(op, [capture(*FARMLAND)], 1500, False)
+        return await awaited(ForkedPlugIns(limited(op, time_limit_s=20)).run(call, 0))
+
+    assert asyncio.run(run(kills=MOST_TRIES - 1))
+    with pytest.raises(OverflyError, match="lost the process that monitors it"):
+        asyncio.run(run(kills=MOST_TRIES))
 
 
 @pytest.mark.parametrize("op", ["import_hangs", "import_crashes"], indirect=True)

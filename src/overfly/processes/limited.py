@@ -81,6 +81,8 @@ class LimitedProcess:
                 monitor = partial(_monitor, work, limits, psutil.Process(), theirs, self._outcome)
                 self._pid = _fork_group("overfly monitor", monitor)
             self._opened = opened.pop_all()
+        self.lost_its_monitor = False
+        """After `result`, whether the monitor was killed. The function may then have done nothing wrong."""
 
     def fileno(self) -> int:
         """Return a descriptor that becomes readable once `result` would not block."""
@@ -107,6 +109,7 @@ class LimitedProcess:
             for tag, error in ((_RAISED, OverflyError), (_UNREADABLE, SceneUnreadable)):
                 if (data := _read(self._outcome, tag)) is not None:
                     raise error(data.decode(errors="replace"))
+            self.lost_its_monitor = not _has(self._outcome, _MISBEHAVED)
             data = _read(self._outcome, _MISBEHAVED) or b"lost the process that monitors it"
             raise Misbehaved(data.decode(errors="replace"))
 

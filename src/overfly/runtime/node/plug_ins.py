@@ -9,6 +9,9 @@ from overfly.model.future import Future
 from overfly.model.ports import PlugInCall
 from overfly.model.timeouts import SILENT_WALL_S
 
+MOST_TRIES = 3
+"""A step whose monitor is killed is run again. It fails in the end, since the plug-in itself may be the killer."""
+
 
 class ForkedPlugIns:
     def __init__(self, fleet: Fleet) -> None:
@@ -25,16 +28,16 @@ class ForkedPlugIns:
         if output in self._running:
             self._running[output].cancel()
 
-    def _start(self, call: PlugInCall, output: Future[bytes]) -> None:
+    def _start(self, call: PlugInCall, output: Future[bytes], tries: int = MOST_TRIES) -> None:
         if output.done:
             return
         loop = asyncio.get_running_loop()
         try:
             self._running[output] = process = self._imager.start_plug_in(call)
         except OSError:  # The host is out of memory or processes, which is not the plug-in's fault.
-            loop.call_later(SILENT_WALL_S, self._start, call, output)
+            loop.call_later(SILENT_WALL_S, self._start, call, output, tries)
         else:
-            loop.add_reader(process.fileno(), self._collect, output)
+            loop.add_reader(process.fileno(), self._collect, call, output, tries)
             self._keep_awake(output)
 
     def _keep_awake(self, output: Future[bytes]) -> None:
@@ -42,7 +45,13 @@ class ForkedPlugIns:
             self._running[output].wake()
             asyncio.get_running_loop().call_later(SILENT_WALL_S, self._keep_awake, output)
 
-    def _collect(self, output: Future[bytes]) -> None:
+    def _collect(self, call: PlugInCall, output: Future[bytes], tries: int) -> None:
         process = self._running.pop(output)
         asyncio.get_running_loop().remove_reader(process.fileno())
-        process.settle(output)
+        try:
+            output.resolve(process.result())
+        except OverflyError as error:
+            if process.lost_its_monitor and tries > 1:
+                self._start(call, output, tries - 1)
+            else:
+                output.fail(error)

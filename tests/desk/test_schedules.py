@@ -21,6 +21,14 @@ def test_every_month_has_a_period(day: int) -> None:
         assert opens == starts.replace(month=month, day=min(day, monthrange(2027, month)[1]))
 
 
+@pytest.mark.parametrize(
+    "rule", ["FREQ=HOURLY;INTERVAL=6;COUNT=1", "UNTIL=20270104T050000Z;FREQ=HOURLY;INTERVAL=6"]
+)
+def test_an_only_period_is_as_long_as_its_rule_says(rule: str) -> None:
+    starts = datetime(2027, 1, 4, tzinfo=UTC)
+    assert first_period(rule, starts, starts, may_have_begun=True).closes == starts + timedelta(hours=6)
+
+
 def openings(rule: str, starts: str, count: int, zone: str = "+00:00") -> list[str]:
     """Return when the first periods open, in UTC and without the year."""
     first, found = datetime.fromisoformat(starts), []

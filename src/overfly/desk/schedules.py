@@ -16,6 +16,7 @@ from overfly.orders.zones import UTC_OFFSET, zone_of
 _FORM = re.compile(r"(RRULE:)?[A-Z0-9=,;+-]{1,500}", re.IGNORECASE | re.ASCII)
 _TOO_OFTEN = re.compile(r"MINUTELY|SECONDLY|BY(SECOND|MINUTE)=[^;]*,|INTERVAL=(-|\+?0+(;|$))", re.IGNORECASE)
 _WEEKDAYS = re.compile(r"(?<=BYDAY=)[^;]*")
+_END = re.compile(r"(COUNT|UNTIL)=[^;]*;?")
 _HOW = "give one RRULE, such as FREQ=DAILY;COUNT=7"
 
 
@@ -32,7 +33,7 @@ def first_period(
         starts = starts.astimezone(clock)
         if schedule == "FREQ=MONTHLY":  # By the RFC, a month that lacks the day of `starts` would be skipped.
             rule += f";BYMONTHDAY={starts.day},-1;BYSETPOS=1"
-        periods = _periods(it.astimezone(UTC) for it in rrulestr(rule, dtstart=starts))
+        periods = _periods(*(_times(it, starts) for it in (rule, _END.sub("", rule).rstrip(";"))))
         return next((it for it in periods if (it.closes if may_have_begun else it.opens) > time), None)
     except (ValueError, TypeError, IndexError, OverflowError) as error:
         raise InputError(f"schedule: cannot be read ({error}); {_HOW}") from None
@@ -53,11 +54,17 @@ def _with_numbered_weekdays(rule: str) -> str:
     return _WEEKDAYS.sub(",".join(numbered), rule)
 
 
-def _periods(times: Iterator[datetime]) -> Iterator[Period]:
-    opens, length = next(times, None), timedelta(days=1)
+def _times(rule: str, starts: datetime) -> Iterator[datetime]:
+    return (it.astimezone(UTC) for it in rrulestr(rule, dtstart=starts))
+
+
+def _periods(times: Iterator[datetime], endless: Iterator[datetime]) -> Iterator[Period]:
+    """`endless` has the times of the same rule without its end, which give an only period its length."""
+    opens, length = next(times, None), None
     while opens is not None:
         # An hour that the clocks skip falls together with the next.
         following = next(filter(opens.__lt__, times), None)
-        length = following - opens if following else length
+        if following or length is None:
+            length = (following or next(filter(opens.__lt__, endless), opens + timedelta(days=1))) - opens
         yield Period(opens, opens + length)
         opens = following

@@ -94,3 +94,14 @@ def test_spares_are_reported_no_more_often_at_a_low_speed_but_at_once_to_a_new_s
     stage.shards()[0].kill()
     stage.run(20)
     assert len(reports_s) == 3
+
+
+def test_new_products_keep_off_a_successors_site(tmp_path: Path) -> None:
+    jobs = (chain(f"j{i}", size_mb=100, lon=20 * i - 150) for i in range(12))
+    stage = Stage(tmp_path, *jobs, shape="five-sites")
+    stage.until("booked")
+    stage.strike("reboot", stage.leader(), for_s=600)
+    successor, since_s = stage.until("elected")["node"], stage.now_s
+    assert stage.keeps_every_promise().figures["delivered"] == 12
+    is_station = stage.world.fleet.is_station
+    assert not [e for e in stage.all("stored", node=successor) if is_station(e["from"]) and e["t"] > since_s]

@@ -170,7 +170,7 @@ def host(
     faults: Faults = None,
     keep_mb: Annotated[float, typer.Option(callback=positive, help="How much old record to keep.")] = 2000,
     # Synced events let `overfly check` judge a record across a power cut. They are off since only the check needs
-    # them, and each costs a sync, which was not measured apart. Turn them on for a test that cuts a host's power. See
+    # them, and each turn of a node that logs costs a sync. Turn them on for a test that cuts a host's power. See
     # `journal/many-machines.md`.
     sync_events: Annotated[
         bool, typer.Option("--sync-events", help="Sync each event, so that the record outlasts a power cut.")

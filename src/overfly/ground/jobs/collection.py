@@ -74,6 +74,18 @@ class Collection:
         reports = self._holders.stations.values()
         return product_at_two(r for r in reports if self._state.has_run_since(r.station, r.at_s))
 
+    def sites_to_name(self, holders: tuple[str, ...]) -> tuple[str, ...]:
+        """Return the sites at which a product is to stay, whatever its key says. It has been delivered to `holders`.
+
+        Either it took line time to bring it there, or its key would have the leader fetch it.
+        """
+        fleet, stations = self._state.fleet, self._state.membership
+        if fleet.working_stations:
+            return tuple(site for site in holders if site in fleet.working_stations)
+        by_key, copies = stations.product_sites(self._key), fleet.settings.product_copies
+        others = tuple(site for site in by_key if site != stations.last_leader)
+        return others[:copies] if stations.last_leader in by_key[:copies] and len(others) >= copies else ()
+
     def leave_off(self) -> None:
         """Note that the product is not on the ground, or is no longer to be collected."""
         self._undergo(Change.LOST)

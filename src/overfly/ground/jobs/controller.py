@@ -364,8 +364,7 @@ class JobController:
         self._setbacks.notice_wait_on_ground(self.live, is_on_ground=is_on_ground)
         self._setbacks.review_suspects(self.live)
         if self._may_deliver and (product := self._collection.delivery()):
-            # The record names the sites that hold data under their own names, since it took line time to get there.
-            sites = tuple(site for site in product.sites if site in state.fleet.working_stations)
+            sites = self._collection.sites_to_name(product.sites)
             self._end(
                 replace(self.record, status="delivered", delivery=replace(product, sites=sites)),
                 product.sites,

@@ -347,6 +347,10 @@ class Membership:
         return self.lead.station if self.lead and self._is_recent(self._led_s) else None
 
     @property
+    def last_leader(self) -> str | None:
+        return self.lead.station if self.lead else None
+
+    @property
     def claimant(self) -> str | None:
         """The site that has won a term, and is still loading its jobs."""
         return self._claimant if self._is_recent(self._claimed_s) else None
@@ -400,6 +404,7 @@ class Membership:
             self.is_founding,
             full=frozenset(self.full),
             out_of_touch=self.out_of_touch(),
+            last_leader=self.last_leader,
         )
 
     def behind_with_repairs(self) -> list[str]:

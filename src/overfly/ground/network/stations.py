@@ -29,6 +29,10 @@ class Stations(Protocol):
         """The stations whose disks have nothing to spare."""
 
     @property
+    def last_leader(self) -> str | None:
+        """The site that leads, or else the one that last did."""
+
+    @property
     def served_since_s(self) -> float: ...
 
     @property
@@ -45,8 +49,13 @@ class Stations(Protocol):
 
 
 def sites_for_pieces(stations: Stations, job: str, chosen: Sequence[str] = ()) -> list[str]:
-    """Return the product sites in the order in which they are sent a job's pieces. Those that are full come last."""
-    return sorted(stations.product_sites(job, chosen), key=stations.full.__contains__)
+    """Return the product sites in the order in which they are sent a job's pieces.
+
+    Those that are full come last. The leader comes just before them, unless it was `chosen`, since taking pieces would
+    keep its loop from its own work.
+    """
+    busy = None if stations.last_leader in chosen else stations.last_leader
+    return sorted(stations.product_sites(job, chosen), key=lambda site: (site in stations.full, site == busy))
 
 
 class StationNews(Message, frozen=True):
@@ -62,3 +71,4 @@ class StationNews(Message, frozen=True):
     is_founding: bool = False
     full: frozenset[str] = frozenset()
     out_of_touch: frozenset[str] = frozenset()
+    last_leader: str | None = None

@@ -17,7 +17,7 @@ class ToldStations:
 
     def take(self, news: StationNews) -> None:
         self._news, self.lagging, self.served_since_s = news, news.lagging, news.served_since_s
-        self.is_founding, self.full = news.is_founding, news.full
+        self.is_founding, self.full, self.last_leader = news.is_founding, news.full, news.last_leader
         if news.troubles:
             self.first_tries.recall(news.troubles)
 

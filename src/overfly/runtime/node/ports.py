@@ -105,6 +105,9 @@ class ProcessHost:
         self._room = RoomGauge(self._folder, self.disk)
         upgrade_disk(self.disk, deployment)
         self._events = folders.open_events(name)
+        self._events.syncs_later = fleet.is_station(name)
+        self._after_sync: list[Callable[[], None]] | None = None
+        """While a sync of the events is due, what is to be sent after it."""
         self._held_back: list[tuple[float, str, str, Mapping[str, object]]] | None = None
         self.listeners: list[Callable[[str, Mapping[str, Any]], None]] = []
         """Each of these is called with every event that the node logs."""
@@ -156,8 +159,26 @@ class ProcessHost:
         except OSError as error:
             end_if_disk_error(self.name, error)
             raise
+        self._sync_soon(name)
         for listener in self.listeners:
             listener(name, fields)
+
+    def sync_events(self) -> None:
+        """Make the events durable, if the log is synced. That must come before anybody hears what follows from them."""
+        if (waiting := self._after_sync) is not None:
+            with ending_for_disk_errors(self.name):
+                self._events.sync()
+            self._after_sync = None
+            for send in waiting:
+                send()
+
+    def _sync_soon(self, event: str) -> None:
+        """The events of one turn of the loop share a sync. But a piece that is released is deleted at once."""
+        if self._events.needs_sync and self._after_sync is None:
+            self._after_sync = []
+            asyncio.get_running_loop().call_soon(self.sync_events)
+        if event == "released":
+            self.sync_events()
 
     @contextmanager
     def logging_together(self) -> Iterator[None]:
@@ -170,6 +191,7 @@ class ProcessHost:
         with ending_for_disk_errors(self.name):
             self._events.write_together(events)
         for _, _, event, fields in events:
+            self._sync_soon(event)
             for listener in self.listeners:
                 listener(event, fields)
 
@@ -195,6 +217,7 @@ class ProcessHost:
         self.radio.resume(contact)
 
     def transmit(self, peer: str, bundle: Bundle) -> None:
+        self.sync_events()
         self.radio.transmit(peer, bundle)
 
     def _stop_for_damage(self, finding: str) -> NoReturn:
@@ -210,6 +233,7 @@ class ProcessHost:
             traceback.print_exception(error)
             sys.stderr.flush()
             self.log(Crash([self.name], [], error=repr(error)))
+            self._events.sync()
         finally:
             os._exit(1)
 
@@ -252,7 +276,10 @@ class StationProcessHost(ProcessHost):
         self.witness = self.network.witness = Witness(deployment.folders.node(name), deployment.fleet.sites)
 
     def tell(self, station: str, message: bytes) -> None:
-        self.network.tell(station, message)
+        if self._after_sync is None:
+            self.network.tell(station, message)
+        else:
+            self._after_sync.append(partial(self.network.tell, station, message))
 
     @property
     def stale_s(self) -> float:

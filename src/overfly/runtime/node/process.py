@@ -164,7 +164,7 @@ class NodeProcess:
         steps = await StepProcesses.open(self._step_connections)
         host = SiteProcessHost(deployment, name, self._contacts, steps)
         host.records = proxy = RecordsProxy(
-            await asyncio.open_unix_connection(sock=api_process), host.witness.note_commit
+            await asyncio.open_unix_connection(sock=api_process), host.witness.note_commit, host.sync_events
         )
         host.listeners.append(self._note_loss)
         host.planners = pool = PlannerPool(fork_server, host.log, partial(self._count, Stat.WORKER_CRASHES))

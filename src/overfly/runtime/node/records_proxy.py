@@ -65,8 +65,13 @@ class _Event(Message, frozen=True):
 class RecordsProxy:
     """Implements the `Records` port in a site's main process, by forwarding each call to the site's API process."""
 
-    def __init__(self, streams: Streams, on_mark: Callable[[bytes], None] = lambda _: None) -> None:
-        self._on_mark = on_mark
+    def __init__(
+        self,
+        streams: Streams,
+        on_mark: Callable[[bytes], None] = lambda _: None,
+        before_commit: Callable[[], None] = lambda: None,
+    ) -> None:
+        self._on_mark, self._before_commit = on_mark, before_commit
         self._channel = Channel[_Reply | _Working | _Event](streams, _Reply | _Working | _Event)
         self._ids = itertools.count()
         self._pending: dict[int, tuple[str, Future[Any], asyncio.TimerHandle]] = {}
@@ -98,6 +103,7 @@ class RecordsProxy:
     def commit(
         self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Sequence[str] = ()
     ) -> Future[int | None]:
+        self._before_commit()
         return self._call("commit", dict(expect), dict(put), delete)
 
     def _call(self, method: str, *arguments: object) -> Future[Any]:

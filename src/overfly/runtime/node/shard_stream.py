@@ -37,8 +37,9 @@ class ShardStream:
         receives: Any,
         is_cut: Callable[[], bool] = bool,
         wall_s: Callable[[], float] = time.monotonic,
+        before_write: Callable[[], None] = lambda: None,
     ) -> None:
-        self._wall_s = wall_s
+        self._wall_s, self._before_write = wall_s, before_write
         self._clock, self._kinds, self._is_cut = clock, list[receives], is_cut
         self._channel: Channel[_Batch] | None = None
         self._unsent: list[Raw] = []
@@ -95,5 +96,6 @@ class ShardStream:
     def flush(self) -> None:
         self._is_flush_due = False
         if self._channel and self._unsent:
+            self._before_write()
             self._channel.send((self._wall_s(), self._clock.frozen_s - self._frozen_before_s, self._unsent))
             self._unsent = []

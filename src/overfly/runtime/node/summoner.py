@@ -58,7 +58,7 @@ class SummonedShard:
     ) -> None:
         self._host, self._summons, self._hear, self._lost = host, summons, hear, lost
         self._is_cut = partial(host.link_faults.cut, host.name, summons.seat.site)
-        self._stream = ShardStream(host, ToSequencer, self._is_cut)
+        self._stream = ShardStream(host, ToSequencer, self._is_cut, before_write=host.sync_events)
         self._site: Channel[Lost] | None = None
         self._later = asyncio.get_running_loop().call_later
         self.has_called = False

@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.term import Term
@@ -30,6 +31,14 @@ class _Before(NamedTuple):
     reservations: Reservations
 
 
+class _Unpacked(NamedTuple):
+    """What each check needs of an unsaved job. There may be more of those than the ledger keeps unpacked."""
+
+    replaced: tl.Rows
+    booked: NDArray[np.int32]
+    """The resources of its new plan."""
+
+
 class Committer:
     def __init__(
         self, fleet: Fleet, contacts: ContactPlan, replicas: Planners, term: Term, now: Callable[[], float]
@@ -41,6 +50,7 @@ class Committer:
         self._revisions: dict[str, int] = {}
         self.unsaved: dict[str, dict[str, _Before]] = {}
         """For each job of an unsaved change, all the jobs of that change."""
+        self._unpacked: dict[str, _Unpacked] = {}
         replicas.reset()
 
     def commit(self, change: PlanChange) -> bool:
@@ -65,12 +75,16 @@ class Committer:
         keys, held = [plan.job for plan in change.plans], self.ledger.held
         before = {key: _Before(self._revisions.get(key), held.get(key, Reservations(key))) for key in keys}
         self.unsaved |= dict.fromkeys(keys, before)
+        for plan in change.plans:
+            old, new = map(self.ledger.unpack, (before[plan.job].reservations, plan.reservations))
+            self._unpacked[plan.job] = _Unpacked(old, new[:, tl.RESOURCE])
         self.adopt(change.plans)
 
     def note_saved(self, keys: Iterable[str]) -> None:
         """Note that these jobs' plans are queued for the records, so that any later write comes after them."""
         for key in keys:
             self.unsaved.pop(key, None)
+            self._unpacked.pop(key, None)
 
     def revert(self, key: str) -> list[str]:
         """Take back the unsaved change that this job is part of, if there is one. Return all its jobs."""
@@ -93,8 +107,8 @@ class Committer:
         return bool(np.isin(rows[:, tl.RESOURCE], resources).any())
 
     def _replaced_rows(self) -> tl.Rows:
-        replaced = [old for key, jobs in self.unsaved.items() if (old := jobs[key].reservations).packed]
-        return np.concatenate(list(map(self.ledger.unpack, replaced))) if replaced else tl.to_array([])
+        replaced = [job.replaced for job in self._unpacked.values() if len(job.replaced)]
+        return np.concatenate(replaced) if replaced else tl.to_array([])
 
     def is_current(self, plan: Plan) -> bool:
         return self._revisions.get(plan.job) == plan.revision
@@ -113,6 +127,7 @@ class Committer:
             old_nodes, nodes = (ledger.resources.node[some[:, tl.RESOURCE]] for some in (old_rows, rows))
             if (np.intersect1d(old_nodes, nodes) < self._satellites).any():
                 return True
+        old_rows = old_rows[np.isin(old_rows[:, tl.RESOURCE], rows[:, tl.RESOURCE], kind="table")]
         new = rows[:, None]
         is_then = (new[..., tl.START] < old_rows[:, tl.END]) & (old_rows[:, tl.START] < new[..., tl.END])
         shared = old_rows[(is_then & (new[..., tl.RESOURCE] == old_rows[:, tl.RESOURCE])).any(axis=0)]
@@ -127,9 +142,10 @@ class Committer:
             return set()
         if not ledger.would_overbook(change, self._now()):
             return set()
-        others = self.unsaved.keys() & ledger.held.keys()
+        has_data = np.zeros(len(ledger.resources.ids), np.bool_)
+        has_data[stores] = True
         return {
-            key for key in others if np.isin(stores, ledger.unpack(ledger.held[key])[:, tl.RESOURCE]).any()
+            key for key, job in self._unpacked.items() if key in ledger.held and has_data[job.booked].any()
         }
 
     def _has_room_beside(self, change: Sequence[Reservations], shared: tl.Rows) -> bool:

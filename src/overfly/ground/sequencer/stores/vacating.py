@@ -18,6 +18,7 @@ Lone pieces have the first claim on the room that is freed here: see `loans.py`.
 
 import math
 from collections.abc import Awaitable, Callable, Container, Iterable
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -44,6 +45,8 @@ from overfly.resources.timelines import Rows
 JOBS_PER_WRITE = 100
 """It stays within etcd's 128 operations per transaction."""
 JOBS_PER_READ = 2000
+_SUMS_KEPT = 2048
+"""A satellite that has restarted lists the same jobs in each report."""
 
 
 class _Unvacated(NamedTuple):
@@ -74,6 +77,7 @@ class Vacating:
         self._writer, self._ledger = writer, committer.ledger
         self._jobs: dict[str, _Unvacated] = {}
         self._answers_due_s: dict[str, float] = {}
+        self._stored_mb = lru_cache(_SUMS_KEPT)(self._add_up_stored_mb)
         self._loans = Loans(host, state, writer, committer, uplinks)
 
     async def recover(self, log_bug: Callable[[str, Bug], None]) -> None:
@@ -131,10 +135,10 @@ class Vacating:
 
     def _reserved_mb(self, key: str, node: str) -> float:
         """Return how much storage the job has reserved on `node` until it ends."""
-        rows, number = (
-            self._ledger.unpack(self._ledger.held.get(key, Reservations(key))),
-            self._state.fleet.index[node],
-        )
+        return self._stored_mb(held.packed, node) if (held := self._ledger.held.get(key)) else 0.0
+
+    def _add_up_stored_mb(self, packed: bytes, node: str) -> float:
+        rows, number = self._ledger.unpack(Reservations("", packed)), self._state.fleet.index[node]
         is_there = self._ledger.resources.node[rows[:, tl.RESOURCE]] == number
         parts = rows[is_there & (rows[:, tl.FLAGS] & tl.UNTIL_JOB_ENDS > 0), tl.PARTS].sum()
         return float(parts / self._ledger.resources.parts_per_mb[number])

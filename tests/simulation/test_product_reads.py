@@ -23,7 +23,7 @@ def test_every_site_describes_a_product_and_none_of_its_bytes_cross_a_line(tmp_p
     stage = delivered(tmp_path, "a")
     delivery, sites = stage.record("a").delivery, stage.world.fleet.sites
     wanted = Description.of(stage.ask(delivery.sites[0], "product", "a").body, delivery)
-    with patch("overfly.ground.network.line.Line.carry") as carry:
+    with patch("overfly.ground.network.line.Backhaul.carry") as carry:
         bodies = [at_desk(stage, site, "describe", "a").body for site in sites]
     assert [msgspec.json.decode(body, type=Description) for body in bodies] == [wanted] * len(sites)
     assert not carry.called

@@ -31,6 +31,7 @@ from overfly.api.monitoring import latency
 from overfly.api.monitoring.metrics import Metrics
 from overfly.api.operations.backups import backup_routes
 from overfly.api.operations.routes import operator_routes
+from overfly.api.products.previews import preview_routes
 from overfly.audit.events import Disturbance, Fault
 from overfly.contacts.plan import ContactPlan
 from overfly.desk.app import make_app
@@ -69,7 +70,9 @@ def commands() -> Iterator[str]:
 def http_api() -> Iterator[str]:
     site = _unstarted_site()
     routes = operator_routes(site, ContactPlan(site.fleet), site.metrics)
-    api = make_api(site.service, site.tokens, backup_routes(site, site.tokens), *routes)
+    api = make_api(
+        site.service, site.tokens, backup_routes(site, site.tokens), preview_routes(site.previews), *routes
+    )
     yield "# HTTP API"
     yield (
         "Each control site has the parameters and schemas of these calls at `/docs` and `/docs/orders`. It describes "

@@ -20,6 +20,7 @@ from overfly.audit.flight import FlightWork, flight_work
 from overfly.audit.holdings import trace_outputs
 from overfly.audit.injection import check_inactive_nodes
 from overfly.audit.job_log import JobLog
+from overfly.audit.previews import check_previews
 from overfly.audit.products import Products
 from overfly.audit.status import check_status
 from overfly.audit.stores import Stores
@@ -68,12 +69,14 @@ class Findings(NamedTuple):
     saved_outputs_lost: int
     second_copies_s: list[float]
     product_copies_s: list[float]
+    previewed_mb: float
 
 
 def check_batch(audit: Audit, groups: LinkGroups, repairs: Repairs, batch: Iterable[JobLog]) -> Findings:
     logs = list(batch)
     executions, stores, custody, products = Executions(audit), Stores(audit), Custody(audit), Products(audit)
     arrivals: list[Arrival] = []
+    previewed_mb = 0.0
     for log in logs:
         check_inactive_nodes(audit, log.events)
         check_answers(audit, log)
@@ -87,6 +90,7 @@ def check_batch(audit: Audit, groups: LinkGroups, repairs: Repairs, batch: Itera
             arrivals += arrivals_in(audit, traces)
             check_kept(audit, log, traces)
             products.add(log, job, sizes_mb, traces)
+            previewed_mb += check_previews(audit, log, job)
     products.finish()
     check_cloud(audit, logs)
     count, index = groups.count, audit.fleet.index
@@ -105,6 +109,7 @@ def check_batch(audit: Audit, groups: LinkGroups, repairs: Repairs, batch: Itera
         saved_outputs_lost=custody.saved_outputs_lost,
         second_copies_s=custody.remakes_s,
         product_copies_s=products.remakes_s,
+        previewed_mb=previewed_mb,
     )
 
 

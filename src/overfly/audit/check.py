@@ -28,6 +28,7 @@ from overfly.audit.figures import (
 from overfly.audit.flight import check_flight
 from overfly.audit.injection import check_injection
 from overfly.audit.orbit_changes import check_versions
+from overfly.audit.previews import check_preview_volume
 from overfly.audit.record import gc_paused, read_record
 from overfly.audit.variation import check_variation
 from overfly.audit.verdict import Verdict
@@ -56,6 +57,7 @@ def check(folder: Path) -> Verdict:
         partial(check_variation, audit),
         partial(_check_outcomes, audit, repairs, found),
         partial(_check_contacts, audit),
+        partial(check_preview_volume, audit, sum(batch.previewed_mb for batch in found)),
         partial(_check_stores, audit, found),
         partial(_custody_figures, found),
         lambda: check_flight(audit, [work for batch in found for work in batch.flight]),

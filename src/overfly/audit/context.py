@@ -132,6 +132,10 @@ class Audit:
         return contacts
 
     @cached_property
+    def longest_contact_s(self) -> float:
+        return max((contact.end_s - contact.start_s for contact in self.record.contacts), default=0)
+
+    @cached_property
     def unheard_by(self) -> defaultdict[str, list[Contact]]:
         """The added contacts for which each node did not point."""
         contacts: defaultdict[str, list[Contact]] = defaultdict(list)

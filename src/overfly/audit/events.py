@@ -312,6 +312,10 @@ class Saved(OutputEvent):
     """Every byte of the output has two durable holders."""
 
 
+class Previewed(OutputEvent):
+    """A client can fetch the preview of this capture."""
+
+
 class Superseded(OutputEvent):
     """Ground control has chosen another attempt of the step."""
 
@@ -354,7 +358,7 @@ Event = (
     Started | FleetChanged | Failure | Incident | Fault | Booked | Ordered | Replanned | Delivered | Failed
     | Captured | Computed | Saved | Superseded | Stored | Kept | Released | SetAside | ReadAgain
     | PassesDenied | DenialWithdrawn | RemovalAsked | RemovalFound | ProductDeleted | Expired | Uploaded
-    | Disturbance | SpareDeclined | FleetHeard | Abandoned | Drawing | Relayed | Elected
+    | Disturbance | SpareDeclined | FleetHeard | Abandoned | Drawing | Relayed | Elected | Previewed
 )  # fmt: skip
 
 

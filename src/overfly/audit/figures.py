@@ -5,6 +5,8 @@ from bisect import bisect_right
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
+from msgspec import UNSET
+
 from overfly.audit.context import Audit
 from overfly.audit.dependencies import Span, relied_on
 from overfly.audit.events import Booked, Delivered, Replanned
@@ -12,6 +14,7 @@ from overfly.audit.feasibility import explained
 from overfly.audit.job_log import ANSWERED, JobLog
 from overfly.audit.outages import Outage
 from overfly.audit.overruns import overran
+from overfly.audit.previews import first_preview_s
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Figure, Rule
 from overfly.model.jobs.job import CAPTURE, Job
@@ -19,6 +22,7 @@ from overfly.model.jobs.job import CAPTURE, Job
 Figures = dict[str, Figure]
 
 _SIZES = {"1": range(1, 2), "2_to_4": range(2, 5), "5_to_8": range(5, 9), "9_or_more": range(9, 1 << 30)}
+_FIRST_PREVIEW = "first_preview_p{}_s"
 _MISS_ECHO_S = 3 * 3600
 """How long after a `miss` fault a new plan may still be attributed to that fault."""
 
@@ -52,6 +56,12 @@ class Outcome(NamedTuple):
     executions: int
     met_likely_by: bool | None
     """Whether it was delivered by the nine-in-ten time given at admission, if it had one and was not cancelled."""
+    asks_for_previews: bool
+    first_preview_s: float | None
+
+    def until_preview_s(self, wait_s: float) -> float:
+        """Return the time to its first preview. A job with none counts its whole wait."""
+        return wait_s if self.first_preview_s is None else self.first_preview_s
 
 
 def outcome_of(audit: Audit, log: JobLog, job: Job) -> Outcome:
@@ -73,6 +83,8 @@ def outcome_of(audit: Audit, log: JobLog, job: Job) -> Outcome:
         met_likely_by=None
         if likely_by_s is None
         else log.ending == "delivered" and log.ended_s <= likely_by_s,
+        asks_for_previews=job.preview,
+        first_preview_s=first_preview_s(log),
     )
 
 
@@ -86,6 +98,8 @@ def job_figures(jobs: Sequence[Outcome]) -> Figures:
         "late_through_overrun": sum(job.is_late_through_overrun for job in jobs),
         **percentiles("wait_p{}_s", (job.wait_s for job in jobs)),
     }
+    if any(job.asks_for_previews for job in jobs):
+        figures |= percentiles(_FIRST_PREVIEW, (job.until_preview_s(job.wait_s) for job in jobs), (50, 95))
     for priority in ("urgent", "routine"):
         waits_s = (job.wait_s for job in jobs if job.priority == priority)
         figures |= percentiles(f"{priority}_wait_p{{}}_s", waits_s)
@@ -170,9 +184,17 @@ def check_summary(audit: Audit, jobs: Sequence[Outcome], figures: Figures) -> No
     if not sum(job.is_surely_late for job in jobs) <= summary.late <= max_late:
         audit.flag(Rule.SUMMARY, f"late is {summary.late}, but the record shows {figures['late']}")
     least, most = percentiles("wait_p{}_s", min_s), percentiles("wait_p{}_s", max_s)
+    if any(job.asks_for_previews for job in jobs):
+        least |= percentiles(
+            _FIRST_PREVIEW, (job.until_preview_s(job.wait_s) - SKEW_S for job in jobs), (50, 95)
+        )
+        most |= percentiles(
+            _FIRST_PREVIEW, (job.until_preview_s(job.logged_wait_s) for job in jobs), (50, 95)
+        )
     for name in least:
-        said = getattr(summary, name)
-        if not _number(least[name]) <= _number(said) <= _number(most[name]) + act_s:
+        if (said := getattr(summary, name)) is UNSET:
+            audit.flag(Rule.SUMMARY, f"{name} is missing")
+        elif not _number(least[name]) <= _number(said) <= _number(most[name]) + act_s:
             audit.flag(Rule.SUMMARY, f"{name} is {said}, but the record shows {figures[name]}")
 
 

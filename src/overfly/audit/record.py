@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from overfly.audit.events import (
     Abandoned,
@@ -89,6 +89,9 @@ class Summary(Struct, frozen=True):
     wall_s: float
     cpu_s: float
     peak_memory_mb: float
+    first_preview_p50_s: float | UnsetType | None = UNSET
+    first_preview_p95_s: float | UnsetType | None = UNSET
+    """A run in which no job asks for previews need not have these two."""
     simulated: bool = False
     hosts: int = 1
     stand_ins: tuple[str, ...] = ()

@@ -27,6 +27,7 @@ class Rule(StrEnum):
     CROSSING = "world.crossing"
     VOLUME = "world.volume"
     LINE = "world.line"
+    PREVIEW = "world.preview"
     OUTAGE = "world.outage"
     ANSWER = "promise-1.answer"
     VANISHED = "promise-1.vanished"

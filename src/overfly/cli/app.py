@@ -24,6 +24,7 @@ from overfly.cli import (
     orders,
     outages,
     performance,
+    previews,
     removals,
     reports,
     schedules,
@@ -86,6 +87,7 @@ _add(app, order.order, jobs.submit, jobs.list_jobs, jobs.status, panel=_ORDERING
 _add(
     app,
     jobs.wait,
+    previews.previews,
     jobs.download,
     jobs.cancel,
     removals.delete,

@@ -2,6 +2,7 @@
 
 import sys
 from collections.abc import Callable, Iterable
+from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -23,6 +24,9 @@ Faults = Annotated[Path | None, typer.Option(help="The faults to inject: JSON Li
 Changes = Annotated[Path | None, typer.Option(help="The new orbits to hand in: JSON Lines.")]
 Out = Annotated[Path, typer.Option(help="The folder for the run's record: new, empty, or an earlier record.")]
 Products = Annotated[Path | None, typer.Option(help="A folder to keep the fetched products in.")]
+# Previews show a job's first capture long before its product. They are off since a workload's jobs say for themselves
+# whether they want them. Turn them on to measure a day in which all do. See `journal/previews.md`.
+Previews = Annotated[bool, typer.Option("--previews", help="Ask for previews of every job's captures.")]
 # TLS encrypts the API and contacts; the gain is in security, and has no figure. It is off since a fleet on one
 # machine talks only over loopback, where every peer proves itself anyway, and it took a small fleet 76.8 s of
 # processor time against 63.9. Turn it on to try what a cluster does, which always has it. Kestrel was not measured
@@ -38,6 +42,7 @@ def run(
     changes: Changes = None,
     speed: Speed = DEFAULT_SPEED,
     products: Products = None,
+    previews: Previews = False,
     tls: Tls = False,
     as_json: AsJson = False,
 ) -> None:
@@ -47,8 +52,9 @@ def run(
 
     _warn_of_stand_ins(fleet, tell_inputs(fleet).ops)
     _check_products(products, workload)
-    scenario = Scenario(fleet, workload, faults, out, products, changes)
-    play(lambda on_status: drive(scenario, speed, on_status, tls=tls), as_json=as_json)
+    with _to_play(workload, previews=previews) as played:
+        scenario = Scenario(fleet, played, faults, out, products, changes)
+        play(lambda on_status: drive(scenario, speed, on_status, tls=tls), as_json=as_json)
     suggest_check(out)
 
 
@@ -71,6 +77,7 @@ def simulate(
         ),
     ] = None,
     products: Products = None,
+    previews: Previews = False,
     as_json: AsJson = False,
 ) -> None:
     """Play a workload in a simulator, which runs the real node code on virtual time."""
@@ -79,8 +86,9 @@ def simulate(
 
     _warn_of_stand_ins(fleet, tell_inputs(fleet).ops)
     _check_products(products, workload)
-    scenario = Scenario(fleet, workload, faults, out, products, changes)
-    play(lambda on_status: drive(scenario, seed, on_status, cores, speed), as_json=as_json)
+    with _to_play(workload, previews=previews) as played:
+        scenario = Scenario(fleet, played, faults, out, products, changes)
+        play(lambda on_status: drive(scenario, seed, on_status, cores, speed), as_json=as_json)
     suggest_check(out)
 
 
@@ -140,6 +148,12 @@ def play(driver: Callable[[Callable[["RunStatus"], None]], "Summary"], *, as_jso
     with display.progress() as on_status:
         summary = driver(on_status)
     show(summary.to_json(), display.summary_text(summary), as_json)
+
+
+def _to_play(workload: Path, *, previews: bool) -> AbstractContextManager[Path]:
+    from overfly.workloads.workload import asking_for_previews
+
+    return asking_for_previews(workload) if previews else nullcontext(workload)
 
 
 def _check_products(products: Path | None, workload: Path) -> None:

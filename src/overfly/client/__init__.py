@@ -15,6 +15,7 @@ from overfly.client.catalogue import CatalogueCalls
 from overfly.client.jobs import Update
 from overfly.client.operators import OperatorCalls
 from overfly.client.orders import OrderCalls
+from overfly.client.previews import PreviewCalls
 from overfly.client.products import Files, files_for
 from overfly.client.removals import RemovalCalls
 from overfly.client.schedules import ScheduleCalls
@@ -49,5 +50,7 @@ __all__ = [
 ]
 
 
-class Client(BatchCalls, OrderCalls, CatalogueCalls, RemovalCalls, OperatorCalls, ScheduleCalls):
+class Client(
+    BatchCalls, OrderCalls, CatalogueCalls, PreviewCalls, RemovalCalls, OperatorCalls, ScheduleCalls
+):
     """A connection to a fleet's control sites, which fails over between them."""

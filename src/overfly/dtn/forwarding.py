@@ -54,11 +54,9 @@ class Forwarder:
 
     def forward(self, bundle: ControlBundle) -> None:
         if route := self._by_hail(bundle.destination):
-            self._host.transmit(route[0].to, replace(bundle, route=route))
-        elif bundle.route and (
-            bundle.route[0].to in self._links.up or bundle.route[0].to in self._links.hails
-        ):
-            self._host.transmit(bundle.route[0].to, bundle)
+            self._transmit(replace(bundle, route=route))
+        elif bundle.route and self._can_reach(bundle.route[0].to):
+            self._transmit(bundle)
         elif not bundle.route or self._links.is_gone(bundle.route[0]):
             self._reroute(bundle)
         elif len(self.waiting) < MAX_WAITING and self._waiting_bytes < WAITING_BYTES:
@@ -70,6 +68,12 @@ class Forwarder:
         waiting, self.waiting, self._waiting_bytes = self.waiting, [], 0
         for bundle in (*waiting, *returned):
             self.forward(bundle)
+
+    def _can_reach(self, peer: str) -> bool:
+        return peer in self._links.up or peer in self._links.hails
+
+    def _transmit(self, bundle: ControlBundle) -> None:
+        self._host.transmit(bundle.route[0].to, bundle)
 
     def _by_hail(self, destination: str) -> Route | None:
         """Return the one hop of a hail that leads to `destination`. The satellite's contact plan does not have it."""
@@ -85,6 +89,6 @@ class Forwarder:
         avoid = bundle.avoid
         if bundle.route and not self._links.has_run_out(bundle.route[0]):
             avoid = (*avoid, bundle.route[0].to)
-        route = self._links.find(bundle.destination, now_s, 0.0, avoid)
+        route = self._links.find(bundle.destination, now_s, bundle.preview_mb, avoid)
         if route is not None:
             self.forward(replace(bundle, route=route, avoid=avoid))

@@ -21,6 +21,7 @@ has had its airtime.
 - Of two data bundles in one slot, the one that was booked later has it. Ground control never books a slot twice, so it
   has withdrawn the earlier booking, and that piece was already on its way.
 - A data bundle is dropped if the sender deletes its piece before the last byte has left.
+- Previews get only time that none of these has booked or needs: see `preview_pacing.py`.
 - Time for which the sender was frozen does not count as airtime: see `delay`.
 """
 
@@ -186,6 +187,30 @@ class Pacer:
     def unsent(self) -> list[ControlBundle | DataBundle]:
         control_bundles = [bundle for _, bundle in self._control if isinstance(bundle, ControlBundle)]
         return [*control_bundles, *(data_bundle for *_, data_bundle in self._queued()), *self._too_long]
+
+    def spare(self, now_s: float) -> tuple[float, float]:
+        """Return when something else could have the link, and for how long, with every piece still within its slot.
+
+        A piece that has no slot, or is on a link whose slots are too short, has no time to spare.
+        """
+        start_s = max(now_s, self._control_free_s)
+        if self._on_air is None:
+            return start_s, self._closes_s - start_s
+        ends_s, spare_s = self._ends_s - self._airtime_s(self._on_air[-1]), self._closes_s - start_s
+        for slot_s, *_, data_bundle in (self._on_air, *sorted(self._waiting)):
+            if slot_s == math.inf or self._watch.is_behind or self._ends_s <= start_s:
+                return start_s, 0
+            ends_s += self._airtime_s(data_bundle)
+            spare_s = min(spare_s, min(data_bundle.source_route.route[0].end_s, self._closes_s) - ends_s)
+        return start_s, spare_s
+
+    def lend(self, airtime_s: float) -> None:
+        """Put job data off by airtime that it can `spare`. A negative time gives back what was not used."""
+        self._ends_s += airtime_s
+
+    @property
+    def bytes_per_s(self) -> float:
+        return self._control_bytes_per_s
 
     def _leaves_time_for_signal(self, sent_s: float) -> bool:
         """Return whether a piece is sure to be answered unless it is lost. With jitter, the peer may be merely slow."""

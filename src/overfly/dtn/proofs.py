@@ -25,6 +25,7 @@ from overfly.model.codec import encode_sorted
 from overfly.model.jobs.plan import Output
 from overfly.model.messaging.bundles import HASH_BYTES, SEAL_BYTES, Piece, Proof
 from overfly.model.messaging.messages import Command
+from overfly.model.messaging.previews import Preview
 from overfly.model.ports import MakerKeys
 
 _LEAF, _BRANCH = b"\0", b"\1"
@@ -96,6 +97,13 @@ class Maker:
             for (piece, digest), path in zip(both, paths, strict=True)
         ]
 
+    def vouch_for(self, preview: Preview) -> Preview:
+        """Return the preview of one of the outputs, with its proof."""
+        digest = _preview_hash(preview)
+        signed = _private_key(self._seed).sign(digest), _public_key(self._seed)
+        warranted = self._warrant, self._warrant_paths[preview.output]
+        return replace(preview, proof=Proof(digest, b"", *signed, *warranted))
+
     @cached_property
     def _warrant_paths(self) -> dict[Output, bytes]:
         _, paths = _tree([_output_leaf(output) for output in self._outputs])
@@ -112,7 +120,7 @@ def endorsement(*signed: bytes | str) -> bytes:
     return _hash(encode_sorted(signed))
 
 
-def warrant_in(piece: Piece, proof: Proof) -> tuple[bytes, bytes]:
+def warrant_in(piece: Piece | Preview, proof: Proof) -> tuple[bytes, bytes]:
     """Return a piece's warrant, and what that must have signed."""
     return proof.warrant, proof.maker_key + _root(_output_leaf(piece.output), proof.warrant_path)
 
@@ -126,8 +134,17 @@ def is_genuine(piece: Piece, keys: MakerKeys) -> bool:
     """Return whether a label, with its digest, was signed by a node that had a warrant for that output."""
     if (proof := piece.proof) is None:
         return False
-    warrant = warrant_in(piece, proof)
     made = _label_hash(piece) + _root(_piece_leaf(piece, proof.digest), proof.path)
+    return _is_signed(made, proof, warrant_in(piece, proof), keys)
+
+
+def is_genuine_preview(preview: Preview, keys: MakerKeys) -> bool:
+    """Return whether a preview was signed by a node that had a warrant for its capture."""
+    proof = preview.proof
+    return proof is not None and _is_signed(_preview_hash(preview), proof, warrant_in(preview, proof), keys)
+
+
+def _is_signed(made: bytes, proof: Proof, warrant: tuple[bytes, bytes], keys: MakerKeys) -> bool:
     is_warranted = _verifies(keys.ground_key, *warrant) or endorsement(*warrant) in keys.endorsed
     return is_warranted and _verifies(proof.maker_key, proof.signature, made)
 
@@ -159,6 +176,11 @@ def _output_leaf(output: Output) -> bytes:
 
 def _piece_leaf(piece: Piece, digest: bytes) -> bytes:
     return _hash(_LEAF + encode_sorted((piece.index, piece.crc32c, digest)))
+
+
+def _preview_hash(preview: Preview) -> bytes:
+    """It is half as long as what is signed for a piece, so neither signature can pass for the other."""
+    return _hash(_output_leaf(preview.output) + preview.signed_part())
 
 
 def _label_hash(piece: Piece) -> bytes:

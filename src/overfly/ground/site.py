@@ -11,6 +11,7 @@ from overfly.ground.election import Election
 from overfly.ground.leader import Leader
 from overfly.ground.network import messages as msg
 from overfly.ground.network.calls import UNSURE
+from overfly.ground.previews.keeper import PreviewKeeper
 from overfly.ground.products.checked import CheckedSegments
 from overfly.ground.products.object_sweep import ObjectSweep
 from overfly.ground.products.scrubber import Scrubber
@@ -32,6 +33,7 @@ from overfly.ground.sequencer.operators.vitals import Vitals
 from overfly.ground.service.expiry import ExpiryService
 from overfly.ground.service.jobs import JobService
 from overfly.ground.service.operators import OperatorService
+from overfly.ground.service.previews import PreviewService
 from overfly.ground.shard.shard import Shard
 from overfly.ground.site_parts import SiteParts
 from overfly.ground.station import StationCore
@@ -73,6 +75,10 @@ class SiteCore(StationCore):
             self.registry,
             catalogue,
             self._removals,
+        )
+        self.preview_keeper = PreviewKeeper(host, self.calls, self.registry)
+        self.previews = PreviewService(
+            host.name, self.membership, self.calls, self.service, self.preview_keeper
         )
         self.operators = OperatorService(host, fleet, self.calls, _full_disks=self.full_disks)
         checked = CheckedSegments(host.disk, fleet, self.archive)
@@ -208,6 +214,8 @@ class SiteCore(StationCore):
             spawn(self._replicate_segments(message))
         elif isinstance(message, msg.AskRemoved):
             spawn(self._tell_removed(message))
+        elif isinstance(message, msg.KeepPreview | msg.ListPreviews | msg.FetchPreview):
+            self.preview_keeper.handle(message)
         else:
             self._to_leader(message)
 
@@ -241,6 +249,7 @@ class SiteCore(StationCore):
         beat = replace(
             beat,
             jobs=len(self.leader.sequencer.jobs.saved),
+            previewed_s=self.preview_keeper.shelved_s,
             is_behind=self.leader.state.is_overloaded,
             renews=self._election.renewed_term,
             full_disks=self.leader.sequencer.admissions.full_disks(),

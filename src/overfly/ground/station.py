@@ -18,6 +18,7 @@ from overfly.ground.network.membership import Membership, Places
 from overfly.ground.network.outbox import Outbox
 from overfly.ground.network.repeat_clock import ToldClocks
 from overfly.ground.network.stations import sites_for_pieces
+from overfly.ground.previews.places import pass_on_preview
 from overfly.ground.products.intake import Freshness, PieceIntake
 from overfly.ground.products.lone import LoneKeeper
 from overfly.ground.products.parts import output_of
@@ -32,6 +33,7 @@ from overfly.model.fleets.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.jobs.job import Answer, Delivery
 from overfly.model.jobs.plan import Output
+from overfly.model.messaging.bundles import Bundle, is_preview
 from overfly.model.messaging.messages import Holding, MissedContact, Unbacked
 from overfly.model.messaging.vetting import Implausible
 from overfly.model.ports import StationHost
@@ -274,6 +276,12 @@ class StationCore(Agent):
 
     async def _replicate(self, request: msg.ReplicateProduct) -> None:
         self.calls.reply(request, await self.products.replicate(request.key, request.delivery))
+
+    def receive(self, peer: str, bundle: Bundle) -> None:
+        if is_preview(bundle):
+            pass_on_preview(self.host, self.membership, peer, bundle.body)
+        else:
+            super().receive(peer, bundle)
 
     def read_control_bundle(self, body: bytes) -> None:
         self._tell_leader(msg.Downlinked(body))

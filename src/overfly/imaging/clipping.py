@@ -33,6 +33,15 @@ def ordered(grid: Grid, shots: Sequence[Framed]) -> NDArray[np.bool_]:
     return inside
 
 
+def wholly_ordered(grid: Grid, shot: Framed) -> NDArray[np.bool_]:
+    """Return which pixels of a north-up grid over a shot's window have no ground outside its outline."""
+    if not shot.outline:
+        return np.ones((grid.height, grid.width), np.bool_)
+    inside = _filled(grid, shot)
+    inside[rim_of(grid, [shot]).pixels] = False
+    return inside
+
+
 def ordered_in_capture(capture: Raster) -> NDArray[np.bool_]:
     """Return which pixels of a raw capture, whose grid is skewed, have their centres on the ground that was ordered.
 

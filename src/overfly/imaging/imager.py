@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from overfly.imaging import conditions
 from overfly.imaging.camera import Earth, photograph, window_of
-from overfly.imaging.clipping import ordered
+from overfly.imaging.clipping import ordered, wholly_ordered
 from overfly.imaging.clouds import cloud_percent, data_share
 from overfly.imaging.cog import write_cog
 from overfly.imaging.encoding import decode, encode, is_capture, lineage_of, making_of
@@ -48,6 +48,7 @@ from overfly.imaging.terrain import Terrain
 from overfly.model.errors import InputError, OverflyError, SceneUnreadable
 from overfly.model.fleets.fleet import Fleet, Yield
 from overfly.model.future import Future
+from overfly.model.messaging.previews import COLOURS, MOST_PIXELS, Picture
 from overfly.model.ports import PlugInCall
 from overfly.processes.limited import LimitedProcess, Limits, Misbehaved
 from overfly.processes.memory import growing_by_at_most
@@ -110,6 +111,14 @@ class Imager:
         """Return a capture as a stream that is rendered as it is read, for captures too large to hold in memory."""
         [shot] = self._photograph(shot, 0).shots  # Its cloud is judged from a thumbnail.
         return stream_capture(self._earth, shot, self._pixels(size_mb), self._epoch, product=product)
+
+    def preview(self, shot: Shot, size_mb: float) -> Picture:
+        """Return a small picture of a capture, north-up. Its pixels are large, so none may reach past the order."""
+        area = window_of(shot)
+        grid = grid_over(area, min(self._pixels(size_mb), MOST_PIXELS))
+        seen = as_pixels(self._earth.seen(grid, shot.time_s))[:, :, :COLOURS]
+        clipped = seen * wholly_ordered(grid, shot)[..., None]
+        return Picture(area.bbox, grid.width, grid.height, clipped.tobytes())
 
     def compute(self, op: str, inputs: Sequence[bytes], size_mb: float, *, product: bool) -> bytes:
         """Run operation `op` and return its output.

@@ -18,6 +18,7 @@ from overfly.imaging.product import describe, smallest_image
 from overfly.imaging.provenance import Provenance
 from overfly.imaging.raster import NEAR_INFRARED, has_data
 from overfly.model.jobs.job import beside
+from overfly.model.messaging.previews import COLOURS, Picture
 
 SIDE, LEGEND_HEIGHT = 512, 52
 """The picture's longer side, and the height of the legend beneath it, in pixels."""
@@ -60,6 +61,13 @@ def quicklook(product: bytes) -> bytes:
     return _png(sheet)
 
 
+def preview_png(picture: Picture) -> bytes:
+    """Return a preview as a PNG without a legend, so that it can lie on a map."""
+    colours = np.frombuffer(picture.pixels, np.uint8).reshape(picture.height, picture.width, COLOURS)
+    shown = has_data(colours, 0)
+    return _png(_with_holes(_brightened(colours, shown), shown))
+
+
 def contact_sheet(quicklooks: Mapping[str, bytes], columns: int = 4) -> bytes:
     """Return one PNG that has all these quick looks, each under its name."""
     heading = 40
@@ -89,21 +97,25 @@ def _image(product: bytes, about: Provenance, size: tuple[int, int]) -> _Drawing
         title, measured = about.bands[0], values[:, :, 0] * about.scales[0] + about.offsets[0]
         colours, keys = _on_ramp(measured, shown := shown & np.isfinite(measured))
     elif about.bands[-1] == NEAR_INFRARED:
-        highlights = np.percentile(values[shown][:, :3].max(axis=1), 98) if shown.any() else _BRIGHT
-        title, colours = (
-            "true colour",
-            values[:, :, :3] * np.clip(_BRIGHT / max(highlights, 1), 1, _MOST_GAIN),
-        )
+        title, colours = "true colour", _brightened(values[:, :, :3], shown)
     else:
         title, colours = about.bands[:4][-1], values[:, :, :3]
         if title == VEGETATION_CHANGE:
             keys = [(GAINED, "more vegetation"), (LOST, "less"), (_GREY, "no change")]
-    picture = Image.fromarray(np.dstack([colours.clip(0, 255), 255 * shown]).astype(np.uint8))
     return _Drawing(
-        picture.resize(size, Image.Resampling.NEAREST),
+        _with_holes(colours, shown).resize(size, Image.Resampling.NEAREST),
         f"{title[:36]}, {float(f'{about.pixel_m:.3g}'):,g} m a pixel",
         [*keys, (None, "cloud, or not ordered" if not keys else "no data")],
     )
+
+
+def _brightened(colours: NDArray[Any], shown: NDArray[np.bool_]) -> NDArray[Any]:
+    highlights = np.percentile(colours[shown].max(axis=1), 98) if shown.any() else _BRIGHT
+    return np.asarray(colours * np.clip(_BRIGHT / max(highlights, 1), 1, _MOST_GAIN))
+
+
+def _with_holes(colours: NDArray[Any], shown: NDArray[np.bool_]) -> Image.Image:
+    return Image.fromarray(np.dstack([colours.clip(0, 255), 255 * shown]).astype(np.uint8))
 
 
 def _on_ramp(

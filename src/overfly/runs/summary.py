@@ -1,7 +1,7 @@
 """Computes the summary figures of a run from what the clients and nodes logged.
 
 Valid submissions with the same key count as one job. A job starts `not_before_s` after it is first submitted, or at
-the `start_s` of its `delivered` event if it has waited for daylight or for a time window. Its
+the `start_s` of its `booked` and `delivered` events if it has waited for daylight or for a time window. Its
 latency is the time from that start to its first `delivered` event. A job that was not delivered has infinite latency,
 which is written as None. A refused key may be submitted again, so if several workload lines share a key, the first line
 that was admitted defines the job.
@@ -21,7 +21,7 @@ from overfly.model.jobs.job_format import parse_job
 from overfly.runs.history import HistoryEntry
 from overfly.workloads.workload import Submission
 
-EVENTS = ("delivered", "failed", "planned")
+EVENTS = ("booked", "delivered", "failed", "planned", "previewed")
 """The kinds of event that a summary reads."""
 
 
@@ -37,6 +37,9 @@ class Summary(Struct, frozen=True, kw_only=True):
     wait_p50_s: float | None
     wait_p95_s: float | None
     wait_p99_s: float | None
+    first_preview_p50_s: float | None = None
+    first_preview_p95_s: float | None = None
+    """Both are of the time from a job's start to its first preview. A job with none counts its whole wait."""
     plan_ms_p50: float | None
     plan_ms_p99: float | None
     """Both percentiles of planning time cover the first planning of a job, even if it is refused, but not repairs."""
@@ -95,20 +98,26 @@ def summarize(
     delivered_s: dict[str, float] = {}
     starts_s = {key: line.sent_s + line.job.not_before_s for key, line in jobs.items()}
     failed = {call.key for call in history if call.status == "failed"}
+    previewed_s: dict[str, float] = {}
     plan_ms = []
     for event in events:
+        if "start_s" in event:
+            starts_s[event["job"]] = event["start_s"]
         if event["event"] == "delivered":
             delivered_s[event["job"]] = min(event["t"], delivered_s.get(event["job"], math.inf))
-            if "start_s" in event:
-                starts_s[event["job"]] = event["start_s"]
         elif event["event"] == "failed":
             failed.add(event["job"])
-        elif not event.get("repair"):
+        elif event["event"] == "previewed":
+            previewed_s[event["job"]] = min(event["t"], previewed_s.get(event["job"], math.inf))
+        elif event["event"] == "planned" and not event.get("repair"):
             plan_ms.append(event["ms"])
     plan_ms.sort()
 
     waits_s = {key: delivered_s.get(key, math.inf) - starts_s[key] for key in jobs}
     ordered_s = sorted(waits_s.values())
+    firsts_s = sorted(
+        previewed_s[key] - starts_s[key] if key in previewed_s else waits_s[key] for key in jobs
+    )
     admitted = {call.key for call in history if call.code in (200, 201)} | delivered_s.keys() | failed
     return Summary(
         jobs=len(jobs),
@@ -122,6 +131,8 @@ def summarize(
         wait_p50_s=nearest_rank(ordered_s, 50),
         wait_p95_s=nearest_rank(ordered_s, 95),
         wait_p99_s=nearest_rank(ordered_s, 99),
+        first_preview_p50_s=nearest_rank(firsts_s, 50),
+        first_preview_p95_s=nearest_rank(firsts_s, 95),
         plan_ms_p50=nearest_rank(plan_ms, 50),
         plan_ms_p99=nearest_rank(plan_ms, 99),
         speed=round(cost.speed, 2),

@@ -108,6 +108,9 @@ class Owner(Protocol):
 class CameraOwner(Owner, Protocol):
     def is_capturing(self, task: Task) -> bool: ...
 
+    def captured(self, task: Task, shot: Shot) -> None:
+        """Note what the camera saw for a task whose output has just been passed to `made`."""
+
     def waiting_tasks(self) -> Iterable[Task]: ...
 
     def booked_s(self, task: Task) -> float:
@@ -304,9 +307,9 @@ class Camera:
                     turn_deg=turn_deg,
                     aim=UNSET if is_plain else list(target.aim),
                 )
-                self._yield(task, begun, event)
+                self._yield(task, shot, begun, event)
 
-    def _yield(self, task: Task, begun: Callable[[], bytes] | Spool, event: Captured) -> None:
+    def _yield(self, task: Task, shot: Shot, begun: Callable[[], bytes] | Spool, event: Captured) -> None:
         try:
             data = begun if isinstance(begun, Spool) else begun()
             if isinstance(data, Spool) and data.error:
@@ -316,6 +319,7 @@ class Camera:
             return
         del self._last_looks[:-_LOOKS_PER_CAPTURE]
         self._owner.made(task, data, task.size_mb, {}, event)
+        self._owner.captured(task, shot)
 
     def _turned(self, target: Target, start_s: float, now_s: float) -> float | UnsetType:
         """Note that a capture is over, and return the turn before it, for its event."""

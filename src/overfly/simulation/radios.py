@@ -15,12 +15,13 @@ from functools import partial
 
 from overfly.contacts.plan import ContactPlan
 from overfly.dtn.pacing import Pacer
+from overfly.dtn.preview_pacing import PreviewPacer, counted_bytes, with_previews
 from overfly.dtn.wire.bundles import overhead_bytes
 from overfly.model.fleets.almanac import FIRST_VERSION
 from overfly.model.fleets.contact import Contact
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.fleets.variation import Variation
-from overfly.model.messaging.bundles import Bundle, DataBundle
+from overfly.model.messaging.bundles import Bundle, DataBundle, is_preview
 from overfly.simulation.exchange import Exchange, Frame
 from overfly.simulation.machine import Machine
 from overfly.simulation.noise import Randomness
@@ -65,7 +66,7 @@ class End:
     machine: Machine
     contact: Contact
     key: ContactKey
-    pacer: Pacer | None = None
+    pacer: Pacer | PreviewPacer | None = None
     wake_s: float = math.inf
     carrying: bool = True
     reported_down: bool = False
@@ -150,6 +151,10 @@ class Radios:
                 self._fleet, sender, end.contact, rate_factor, end.machine.log, self._contacts.closes_s
             )
         size_bytes = overhead_bytes(bundle) + TRANSFER_BYTES
+        if is_preview(bundle):  # It is counted once it has crossed.
+            end.pacer = with_previews(end.pacer, end.contact.end_s)
+            end.pacer.offer_preview(bundle, size_bytes, now_s)
+            return self._wake(end, end.pacer)
         self.control_bytes[end.key] += size_bytes
         if isinstance(bundle, DataBundle):
             end.pacer.offer_data_bundle(bundle, now_s)
@@ -321,7 +326,7 @@ class Radios:
         self._notices.append(notice)
         self._due_on(self._next_tick_s())
 
-    def _wake(self, end: End, pacer: Pacer) -> None:
+    def _wake(self, end: End, pacer: Pacer | PreviewPacer) -> None:
         if (next_s := pacer.next_s()) < math.inf:
             wake_s = max(-(-next_s // self._tick_s) * self._tick_s, self._next_tick_s())
             if wake_s < end.wake_s:
@@ -336,6 +341,8 @@ class Radios:
                 end.wake_s = math.inf
                 for bundle in (crossed := end.pacer.take(now_s)):
                     frames.append(Frame.of(end.machine.name, end.contact.peer, bundle))
+                    if is_preview(bundle):
+                        self.control_bytes[end.key] += counted_bytes(bundle, overhead_bytes(bundle))
                 if (rate_share := end.pacer.timed(crossed)) is not None:
                     end.machine.core.timed(end.contact, rate_share)
                 self._wake(end, end.pacer)

@@ -4,12 +4,14 @@ A malformed line is an error. A well-formed line with an invalid job is accepted
 service rejects such jobs.
 """
 
-from collections.abc import Iterable
-from contextlib import suppress
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Any
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from overfly.model.errors import InputError
 from overfly.model.fleets.fleet import Fleet
@@ -46,6 +48,18 @@ def read_workload(path: Path) -> list[Submission]:
 
 def write_workload(path: Path, workload: Iterable[Submission]) -> None:
     write_timed(path, (submission.line() for submission in workload))
+
+
+@contextmanager
+def asking_for_previews(path: Path) -> Iterator[Path]:
+    """Yield a copy of a workload file in which every job asks for previews."""
+    workload = [
+        replace(line, job=line.job | {"preview": True}) if isinstance(line.job, dict) else line
+        for line in read_workload(path)
+    ]
+    with TemporaryDirectory(prefix="overfly-") as folder:
+        write_workload(copy := Path(folder, "workload.jsonl"), workload)
+        yield copy
 
 
 def run_limit_s(workload: Iterable[Submission], fleet: Fleet) -> float:

@@ -29,6 +29,7 @@ from overfly.dtn.wire.errors import WireError as WireError
 from overfly.dtn.wire.reassembly import Reassembly
 from overfly.model.codec import Extensible
 from overfly.model.fleets.fleet import ENVELOPE_BLOCK, LABEL_BLOCK, Fleet
+from overfly.model.jobs.job_format import MAX_SIZE_MB
 from overfly.model.messaging.bundles import (
     Bundle,
     ControlBundle,
@@ -46,6 +47,7 @@ from overfly.model.messaging.vetting import (
     check_size,
     check_source_route,
     check_times,
+    require,
 )
 
 _DTN_EPOCH = datetime(2000, 1, 1, tzinfo=UTC)
@@ -171,6 +173,7 @@ class Codec:
         try:
             check_route(bundle.route, bundle.avoid)
             check_times(bundle.expires_s, or_never=True)
+            require(0 <= bundle.preview_mb <= MAX_SIZE_MB, "a size is out of range")
             check_size(bundle, STOP_BYTES * (len(bundle.route) + len(bundle.avoid)))
         except Implausible as error:
             raise WireError(f"envelope: {error}") from None

@@ -203,4 +203,5 @@ def _command(
         seal=live.seal,
         era=plan.era,
         delivery_s=plan.delivery_s,
+        preview=job.preview,
     )

@@ -20,6 +20,7 @@ from overfly.model.messaging.vetting import Implausible, require
 _FROM_ANY_STATION = (
     msg.Heartbeat,
     msg.Downlinked,
+    msg.KeepPreview,
     msg.StationTelemetry,
     msg.MissedPass,
     msg.Alarm,

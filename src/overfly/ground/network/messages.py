@@ -25,6 +25,7 @@ from overfly.model.messaging.messages import (
     Telemetry,
     Unbacked,
 )
+from overfly.model.messaging.previews import Preview
 from overfly.model.operations.cloud_forecast import CloudForecast
 from overfly.model.operations.denial import Denial
 from overfly.model.operations.outage import PlannedOutage
@@ -132,6 +133,8 @@ class Heartbeat(codec.Message, frozen=True):
     is_paused: bool = False
     """Whether the leader has paused admission."""
     unbacked: Unbacked | None = None
+    previewed_s: float = -math.inf
+    """When the leader last took a preview to keep, which it mostly did before it led."""
 
 
 class Versions(codec.Message, frozen=True):
@@ -159,6 +162,26 @@ class Downlinked(codec.Message, frozen=True):
     """A satellite's telemetry, on its way to the leader."""
 
     body: bytes
+
+
+class KeepPreview(codec.Message, frozen=True):
+    """A preview that has come down, for one of the sites that keep its job's."""
+
+    preview: Preview
+
+
+class ListPreviews(Request, frozen=True):
+    """Asks a site which previews it keeps of a job, or of one `step` of it. They come in the reply's `body`."""
+
+    job: JobId
+    step: str | None
+
+
+class FetchPreview(Request, frozen=True):
+    """Asks a site for the picture that it keeps of a step, which comes in the reply's `body`."""
+
+    job: JobId
+    step: str
 
 
 class Order(codec.Message, frozen=True):
@@ -588,6 +611,9 @@ Message = (
     | Versions
     | Uplink
     | Downlinked
+    | KeepPreview
+    | ListPreviews
+    | FetchPreview
     | Order
     | StationTelemetry
     | AskTurn

@@ -40,6 +40,10 @@ class Saved(OutputEvent):
     """Every byte of the output has two durable holders."""
 
 
+class Previewed(OutputEvent):
+    """A client can fetch the preview of this capture. Each site that keeps it logs this."""
+
+
 class Superseded(OutputEvent):
     """Ground control has chosen another attempt of the step."""
 

@@ -1,6 +1,7 @@
 """The three kinds of bundle that cross a contact: data bundles, control bundles and custody signals."""
 
 from collections.abc import Callable
+from typing import TypeGuard
 
 from msgspec import Struct
 
@@ -165,6 +166,12 @@ class ControlBundle(Extensible, frozen=True, array_like=True):
     route: Route = ()
     """The hops still to go. During transmission, the first is the one being crossed."""
     avoid: tuple[str, ...] = ()
+    preview_mb: float = 0
+    """If its body is a preview, the modelled size of that. It then gets spare time: see `dtn/preview_pacing.py`."""
+
+
+def is_preview(bundle: "Bundle") -> TypeGuard[ControlBundle]:
+    return isinstance(bundle, ControlBundle) and bundle.preview_mb > 0
 
 
 class CustodySignal(Extensible, frozen=True):

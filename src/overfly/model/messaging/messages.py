@@ -73,6 +73,8 @@ class Command(Extensible, frozen=True, array_like=True):
     """Ground control's signature that this node may make the `outputs`: see `dtn/proofs.py`."""
     delivery_s: float = 0
     """As in `Plan.delivery_s`."""
+    preview: bool = False
+    """As in `Job.preview`."""
 
     @property
     def job_id(self) -> JobId:

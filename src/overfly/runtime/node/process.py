@@ -27,6 +27,7 @@ from overfly.api.guards.right_clock import with_right_clock
 from overfly.api.monitoring.metrics import Metrics
 from overfly.api.operations.backups import backup_routes
 from overfly.api.operations.routes import operator_routes
+from overfly.api.products.previews import preview_routes
 from overfly.contacts.notices import RESTORED, NoticeFile
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.network.inbox import Inbox
@@ -244,7 +245,7 @@ class NodeProcess:
         tokens = Tokens(host.records, self._deployment.token, now=host.now)
         routes = operator_routes(core, self._contacts, metrics)
         backups = backup_routes(core, self._deployment.fleet_id)
-        api = make_api(core.service, tokens, backups, *routes)
+        api = make_api(core.service, tokens, backups, preview_routes(core.previews), *routes)
         self._api = await answer_relayed(with_right_clock(api, core.membership), relay, host.crash)
 
     async def _live(self, host: ProcessHost, core: SatelliteCore | StationCore) -> None:

@@ -21,14 +21,15 @@ from msgspec.structs import replace
 
 from overfly.aio.duties import start_duty
 from overfly.dtn.pacing import Pacer
-from overfly.dtn.wire.bundles import node_id
+from overfly.dtn.preview_pacing import PreviewPacer, counted_bytes, with_previews
+from overfly.dtn.wire.bundles import node_id, overhead_bytes
 from overfly.dtn.wire.errors import Unroutable, Untrusted, WireError
 from overfly.dtn.wire.messages import Reason
 from overfly.dtn.wire.reassembly import Reassembly
 from overfly.dtn.wire.tcpcl import Acknowledged, Greeted, Received, State
 from overfly.model.events.failures import PausedSender
 from overfly.model.fleets.contact import Contact
-from overfly.model.messaging.bundles import Bundle, ControlBundle, CustodySignal, DataBundle
+from overfly.model.messaging.bundles import Bundle, ControlBundle, CustodySignal, DataBundle, is_preview
 from overfly.model.messaging.messages import SKEW_S
 from overfly.model.messaging.real_sizes import WAITING_BYTES, bundle_bytes
 from overfly.runtime.radio.connection import Connection
@@ -67,7 +68,7 @@ class Link:
         self._opened = self._broken = self._cancelled = self._is_hail = False
         self._reported = role is Role.LISTENS
         rate_factor = radio.variation.rate_factor(radio.name, contact.peer, contact.start_s)
-        self._pacer = Pacer(
+        self._pacer: Pacer | PreviewPacer = Pacer(
             radio.fleet, radio.name, contact, rate_factor, radio.log, radio.closes_s, has_jitter=True
         )
         self._frozen_s = radio.clock.frozen_s
@@ -168,6 +169,9 @@ class Link:
             self._pacer.offer_data_bundle(bundle, now_s)
             if self.phase is Phase.UP and self.may_write() and self._is_missed():
                 self._lose(broken=True)
+        elif is_preview(bundle):
+            self._pacer = with_previews(self._pacer, self.contact.end_s)
+            self._pacer.offer_preview(bundle, overhead_bytes(bundle), now_s)
         elif (
             self._encoded_bytes < WAITING_BYTES // 2
         ):  # Each is in memory twice. Its sender repeats one that is lost.
@@ -285,6 +289,9 @@ class Link:
             if isinstance(bundle, DataBundle):
                 bundle = bundle.loaded()
                 data = self._radio.codec.encode(bundle, self.contact.peer, now_s)
+            elif is_preview(bundle):
+                data = self._radio.codec.encode(bundle, self.contact.peer, now_s)
+                self._control_bytes += counted_bytes(bundle, len(data)) - len(data)
             else:
                 data = self._encoded.popleft()
                 self._encoded_bytes -= len(data)

@@ -44,6 +44,8 @@ SLOT_GRACE_S = 20
 """How far past its slot's end a data bundle may finish and still keep the slot's priority. This absorbs jitter."""
 
 _AHEAD = 2**62
+_MOST_WEIGHED = 200
+"""A longer queue is taken to have no time to spare, since finding out would cost each piece too much."""
 
 
 def _turn(data_bundle: DataBundle) -> int:
@@ -196,9 +198,11 @@ class Pacer:
         start_s = max(now_s, self._control_free_s)
         if self._on_air is None:
             return start_s, self._closes_s - start_s
+        if self._watch.is_behind or self._ends_s <= start_s or len(self._waiting.entries) > _MOST_WEIGHED:
+            return start_s, 0
         ends_s, spare_s = self._ends_s - self._airtime_s(self._on_air[-1]), self._closes_s - start_s
-        for slot_s, *_, data_bundle in (self._on_air, *sorted(self._waiting)):
-            if slot_s == math.inf or self._watch.is_behind or self._ends_s <= start_s:
+        for slot_s, *_, data_bundle in (self._on_air, *self._waiting.entries):
+            if slot_s == math.inf:
                 return start_s, 0
             ends_s += self._airtime_s(data_bundle)
             spare_s = min(spare_s, min(data_bundle.source_route.route[0].end_s, self._closes_s) - ends_s)

@@ -12,14 +12,14 @@ from playwright.sync_api import Page, Route, expect
 
 from overfly.client import Client, Gone, InputError, Principal
 from tests.cluster.browser import page_at, sign_in
-from tests.cluster.fleets import PATIENCE_WALL_S, events, three_site_fleet
+from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, three_site_fleet
 from tests.cluster.test_desk import assert_no_bugs, command, connect, kill, leader, terms
 from tests.cluster.test_up import up
 
 TRIANGLE = shapely.Polygon([(23.5, 37.9), (23.9, 37.9), (23.7, 38.2)])
 STEP = "<img src=x> ../a"
 """It would show if text were ever taken for markup, or a name for a path."""
-DAYS = [f"2027-01-0{day}T00:00:00Z" for day in (4, 7, 8)]
+DAYS = [f"2027-01-0{day}T00:00:00Z" for day in (4, 5, 6)]
 WAITING = {
     "key": "waiting",
     "preview": True,
@@ -59,7 +59,7 @@ def hold_under_way(page: Page, key: str) -> None:
 def test_an_owner_sees_previews_everywhere_through_faults_until_they_are_gone(tmp_path: Path) -> None:
     file = three_site_fleet(tmp_path)
     file.write_text(file.read_text().replace("[weather]\ndark = true", "#"))
-    with up(file, data := tmp_path / "data") as fleet, connect(data) as operator:
+    with up(file, data := tmp_path / "data", "--speed", "100") as fleet, connect(data) as operator:
         token, *others = map(
             operator.add_token,
             (Principal("ada", "analyst"), Principal("eve", "analyst"), Principal("watch", "observer")),

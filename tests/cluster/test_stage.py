@@ -10,11 +10,15 @@ from tests.fleets import SMALL
 
 MOST_FOR_A_PLAN = {
     "from shard Asked": 11,
-    "from shard Transmit": 6,
+    "from shard Asked Log": 3,
+    "straight to stations": 6,
+    "straight from stations": 6,
     "records: transactions": 7,
     "tries at a first plan": 2,
 }
 """Each counts all kinds of message or write that begin so. A busy host causes repairs, so each new plan counts too."""
+BY_THE_SEQUENCER = ("from shard Asked Relay", "from shard Returned", "in StationReport", "out Uplink")
+"""The commands and reports that still pass it. There were over four for a plan while all did."""
 
 
 def test_a_job_costs_the_sequencer_few_messages_and_writes(tmp_path: Path) -> None:
@@ -28,4 +32,5 @@ def test_a_job_costs_the_sequencer_few_messages_and_writes(tmp_path: Path) -> No
     for start, most in MOST_FOR_A_PLAN.items():
         count = sum(count for kind, count in run.counts.items() if kind.startswith(start))
         assert jobs / 2 < count <= most * plans, (start, run.counts)
+    assert sum(run.counts[kind] for kind in BY_THE_SEQUENCER) <= plans, run.counts
     assert run.duties_cpu_s["ledger: check and enter"] > 0

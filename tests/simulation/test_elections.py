@@ -3,6 +3,7 @@
 import gc
 import weakref
 from collections import defaultdict
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -15,14 +16,14 @@ from overfly.ground.network import messages as msg
 from overfly.ground.records.schema import LEADER, LIVE
 from overfly.ground.sequencer import sequencer as leading
 from overfly.ground.site import SiteCore
-from overfly.ground.station import StationCore
 from overfly.model.calls.principal import FIRST_OPERATOR, Principal, Quota
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.jobs.job import Answer
 from overfly.model.ports import Entry, sleep
+from overfly.simulation.machine import Machine
 from overfly.simulation.records import SiteRecords
-from overfly.simulation.terrestrial import Cut
+from overfly.simulation.terrestrial import Cut, Terrestrial
 from overfly.simulation.timeline import NOMINAL_SPEED
 from tests.simulation.stage import STEP_S, Stage, chain
 
@@ -177,18 +178,24 @@ def test_a_deposed_leader_does_not_pass_an_earlier_refusal_on_to_a_later_try(tmp
     assert sorted(codes_of(stage, *tries)) == [409, 503]
 
 
-def watch_collection(monkeypatch: pytest.MonkeyPatch) -> dict[tuple[str, float, type], set[str]]:
+def watch_collection(
+    monkeypatch: pytest.MonkeyPatch, now_s: Callable[[], float]
+) -> dict[tuple[str, float, type], set[str]]:
     """Return the jobs whose products are forwarded, reported or asked for, by station, time and kind of message."""
     told: defaultdict[tuple[str, float, type], set[str]] = defaultdict(set)
-    tell = StationCore.tell
 
-    def note(station: StationCore, to: str, message: msg.Message) -> None:
-        if isinstance(message, msg.Forward | msg.StationReport | msg.Resend):
+    def note(sender: str, encoded: bytes) -> None:
+        if isinstance(message := msg.decode(encoded), msg.Forward | msg.StationReport | msg.Resend):
             key = message.piece.output.job if isinstance(message, msg.Forward) else message.job
-            told[station.host.name, station.host.now(), type(message)].add(key)
-        tell(station, to, message)
+            told[sender, now_s(), type(message)].add(key)
 
-    monkeypatch.setattr(StationCore, "tell", note)
+    tell, tell_shard = Terrestrial.tell, Machine.tell_shard
+    monkeypatch.setattr(
+        Terrestrial, "tell", lambda it, by, to, sent: note(by, sent) or tell(it, by, to, sent)
+    )
+    monkeypatch.setattr(
+        Machine, "tell_shard", lambda it, to, sent: note(it.name, sent) or tell_shard(it, to, sent)
+    )
     return told
 
 
@@ -196,7 +203,7 @@ def test_a_backlog_of_products_is_forwarded_and_confirmed_a_few_jobs_at_a_time(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """On real processes, a site that did it all in one go would miss its heartbeats, and be taken for lost."""
-    told = watch_collection(monkeypatch)
+    told = watch_collection(monkeypatch, lambda: stage.now_s)
     monkeypatch.setattr(job_notes, "RESEND_GAP_WALL_S", 0.1)
     stage = Stage(tmp_path, *(chain(f"j{i}", size_mb=100) for i in range(30)), shape="dense")
     with monkeypatch.context() as patch:

@@ -7,6 +7,7 @@ import pytest
 
 from overfly.ground.sequencer.booking.triage import Priority
 from overfly.ground.sequencer.keeper import FleetKeeper
+from overfly.ground.shard.station_reports import StationReports
 from overfly.model.calls.principal import Principal
 from overfly.model.future import Future
 from overfly.model.jobs.job_format import parse_job
@@ -87,8 +88,7 @@ def test_spares_are_reported_no_more_often_at_a_low_speed_but_at_once_to_a_new_s
     station = stage.world.machines[stage.world.fleet.sites[-1]].core
     monkeypatch.setitem(station.store.jobs, "a", {})
     monkeypatch.setattr(station, "_spares_of", lambda _: (Holding(stage.plan("a").tasks[0].output, ()),))
-    reports = stage.ground_control.sequencer.reports
-    monkeypatch.setattr(reports, "station_reported", lambda report: reports_s.append(report.at_s))
+    monkeypatch.setattr(StationReports, "take", lambda _, report: reports_s.append(report.at_s))
     stage.run(300)
     assert len(reports_s) == 2
     stage.shards()[0].kill()

@@ -12,9 +12,8 @@ from overfly.ground.key_slots import slot_of
 from overfly.ground.stream import messages as said
 from overfly.ground.stream.admission import Call
 from overfly.ground.stream.requests import Outcome, Verdict
-from overfly.ground.uplink import Uplinks
 from overfly.model.codec import Message
-from overfly.model.messaging.messages import Release
+from overfly.model.messaging.messages import Release, encode
 from overfly.model.operations.outage import PlannedOutage
 from overfly.simulation.shards import SimulatedShard, SimulatedStream
 from tests.simulation.stage import Stage, chain, early_and_late_capture
@@ -150,9 +149,10 @@ def test_an_order_behind_the_fence_ends_with_its_epoch(
         stage.shard.jobs.handle(stage.shard.jobs.controllers["a"], NodeChanged(maker))
     if is_lost:
         stage.strike_shard(*stage.shards())
-    with mock.patch.object(Uplinks, "send", autospec=True) as send:
+    site = stage.world.machines[stage.leader()]
+    with mock.patch.object(site, "tell", side_effect=site.tell) as tell:
         stage.run(60)
-    assert any(call.args[2] == order for call in send.call_args_list) != is_lost
+    assert any(encode(order) in call.args[1] for call in tell.call_args_list) != is_lost
 
 
 def test_a_new_shard_knows_all_that_the_others_do_of_the_fleet(tmp_path: Path) -> None:

@@ -24,6 +24,7 @@ from tests.simulation.stage import Stage, chain, early_and_late_capture
 from tests.simulation.test_moves import CROWD, crowded
 from tests.simulation.test_shards import THREE, nine_jobs, once_sent, owner
 from tests.swarm.apart import keep_apart
+from tests.swarm.sharded import kind_of
 
 Patch = pytest.MonkeyPatch
 BLOWS = pytest.mark.parametrize("kind", ["reboot", "pause", "isolate"])
@@ -126,7 +127,7 @@ def test_commands_that_a_lost_sequencer_never_sent_are_sent_by_the_next(
     stage, reply = Stage(tmp_path, chain(not_before_s=3000), policy=THREE), SimulatedStream.reply
 
     def die_at_the_first_deed(stream: SimulatedStream, message: said.Message) -> None:
-        if isinstance(message, said.Log) and not stage.faults:
+        if kind_of(message) is said.Log and not stage.faults:
             stage.strike("reboot", stage.leader(), for_s=600)
         reply(stream, message)
 
@@ -141,7 +142,7 @@ def test_a_controller_is_kept_although_its_commands_were_lost_with_the_sequencer
     stage, reply = Stage(tmp_path, chain(not_before_s=30_000), policy=THREE), SimulatedStream.reply
 
     def die_at_the_held_commands(stream: SimulatedStream, message: said.Message) -> None:
-        if isinstance(message, said.Fenced) and not stage.faults:
+        if kind_of(message) is said.Fenced and not stage.faults:
             stage.strike("reboot", stage.leader(), for_s=600)
         reply(stream, message)
 
@@ -163,15 +164,17 @@ def test_inherited_jobs_are_commanded_no_faster_than_the_sequencer_reads(tmp_pat
     booked = len(stage.all("booked"))
 
     def stop_reading(stream: SimulatedStream, message: said.Message) -> None:
-        if unread or isinstance(message, said.Log):
+        if unread or kind_of(message) is said.Log:
             return unread.append((stream, message))
         reply(stream, message)
 
     with mock.patch.object(SimulatedStream, "reply", stop_reading):
         stage.strike("reboot", stage.leader(), for_s=600)
         stage.until("elected")
-    stage.run(60)
-    assert sum(isinstance(message, said.Deed) for _, message in unread) < 100
+    with mock.patch.object(Uplinks, "send", autospec=True, side_effect=Uplinks.send) as send:
+        stage.run(60)
+    assert sum(kind_of(message) in (said.Log, said.Relay, said.Fenced) for _, message in unread) < 100
+    assert not [call for call in send.call_args_list if isinstance(call.args[2], Execute)]
     while len(stage.all("booked", revision=1)) < 2 * booked:
         assert unread
         reply(*unread[0])
@@ -299,7 +302,7 @@ def test_a_job_whose_commands_were_lost_with_its_shards_site_names_that_site(
     stage, reply = Stage(tmp_path, chain(lon=-170), policy=THREE), SimulatedStream.reply
 
     def die_at_the_first_deed(stream: SimulatedStream, message: said.Message) -> None:
-        if isinstance(message, said.Log) and not stage.faults:
+        if kind_of(message) is said.Log and not stage.faults:
             stage.strike("reboot", stream.shard.name, for_s=600)
         if not stage.faults or stream.shard.name != stage.faults[0].node:
             reply(stream, message)

@@ -145,6 +145,7 @@ def test_no_controller_can_reach_anything_mutable_of_the_sequencers(tmp_path: Pa
     given = (
         *stage.shards(),
         stage.shards()[0].stream,
+        stage.shards()[0].stations,
         *leader.sequencer.shards,
         site,
         site.host,

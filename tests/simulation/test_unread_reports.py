@@ -1,4 +1,4 @@
-"""A leader that is behind with the stations' reports does nothing that would put it further behind."""
+"""A leader or a shard that is behind with the stations' reports does nothing that would put it further behind."""
 
 from pathlib import Path
 
@@ -11,13 +11,23 @@ from overfly.ground.network.membership import Unread
 from overfly.ground.uplink import Uplinks
 from overfly.model.messaging.messages import Execute
 from overfly.model.timeouts import CALL_WALL_S
+from overfly.simulation.station_streams import StationStreams
 from tests.simulation.stage import Stage, chain
 
 
+@pytest.fixture(params=["straight", "by the leader"])
+def way(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Have the stations' reports come on the shard's own streams, or else open none."""
+    if request.param == "by the leader":
+        monkeypatch.setattr(StationStreams, "connect", lambda *_: None)
+
+
 def read_late(stage: Stage, by_s: float, monkeypatch: pytest.MonkeyPatch) -> list[msg.Message]:
-    """Have each station's report wait for `by_s` at the leader. Return a list that the reports are added to."""
-    site = stage.world.machines[stage.leader()]
-    handle, reports = site.core.handle, list[msg.Message]()
+    """Have each station's report wait for `by_s` where it comes in. Return a list that the reports are added to."""
+    site, (shard,) = stage.world.machines[stage.leader()], stage.shards()
+    is_straight = site.name in shard.core.streams
+    reader = shard.core.reports if is_straight else site.core
+    handle, reports = reader.handle, list[msg.Message]()
 
     def handle_late(message: msg.Message) -> None:
         if isinstance(message, msg.StationReport):
@@ -26,8 +36,11 @@ def read_late(stage: Stage, by_s: float, monkeypatch: pytest.MonkeyPatch) -> lis
         else:
             handle(message)
 
-    monkeypatch.setattr(site.core, "handle", handle_late)
-    monkeypatch.setattr(site.core.membership, "unread", lambda: Unread(by_s))
+    monkeypatch.setattr(reader, "handle", handle_late)
+    if is_straight:
+        monkeypatch.setattr(shard, "unread_s", by_s)
+    else:
+        monkeypatch.setattr(site.core.membership, "unread", lambda: Unread(by_s))
     return reports
 
 
@@ -38,6 +51,7 @@ def fall_behind(stage: Stage, by_s: float, monkeypatch: pytest.MonkeyPatch) -> l
 
 
 @pytest.mark.parametrize("by_s", [70, 900])
+@pytest.mark.usefixtures("way")
 def test_a_product_is_delivered_though_every_confirmation_is_read_late(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, by_s: float
 ) -> None:
@@ -50,6 +64,7 @@ def test_a_product_is_delivered_though_every_confirmation_is_read_late(
     assert stage.all("replanned") == []
 
 
+@pytest.mark.usefixtures("way")
 def test_no_old_confirmation_counts_if_its_site_is_lost_and_the_shard_has_yet_to_hear(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -69,6 +84,7 @@ def test_no_old_confirmation_counts_if_its_site_is_lost_and_the_shard_has_yet_to
 
 
 @pytest.mark.parametrize("by_s", [200, 900])
+@pytest.mark.usefixtures("way")
 def test_a_product_whose_reports_wait_to_be_read_is_not_taken_for_lost(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, by_s: float
 ) -> None:
@@ -82,6 +98,7 @@ def test_a_product_whose_reports_wait_to_be_read_is_not_taken_for_lost(
 
 
 @pytest.mark.parametrize("by_s", [70, 900])
+@pytest.mark.usefixtures("way")
 def test_no_reports_are_repeated_or_asked_for_while_they_would_be_read_too_late(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, by_s: float
 ) -> None:
@@ -97,6 +114,7 @@ def test_no_reports_are_repeated_or_asked_for_while_they_would_be_read_too_late(
     stage.until("delivered")
 
 
+@pytest.mark.usefixtures("way")
 def test_the_report_of_a_silent_station_expires_though_the_leader_is_behind(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

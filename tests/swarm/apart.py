@@ -25,7 +25,8 @@ def keep_apart(
     def counted(pipe: Pipe, message: codec.Message, deliver: Callable[[codec.Message], None]) -> None:
         def checked(copy: codec.Message) -> None:
             is_same = copy == message or (
-                isinstance(message, Log | Fenced) and json.encode(copy) == json.encode(message)
+                isinstance(getattr(message, "request", None), Log | Fenced)
+                and json.encode(copy) == json.encode(message)
             )
             assert is_same, f"{message} does not survive encoding"
             deliver(copy)

@@ -1,6 +1,7 @@
 """Plays any trial with one to four shards, whose messages are encoded and take time, and kills and freezes them.
 
-It also reboots, pauses and cuts off the sequencer's site, a shard's site, or both at once.
+It also reboots, pauses and cuts off the sequencer's site, a shard's site, or both at once. It has shards replaced
+that go on sending, and cuts stations off from one shard.
 """
 
 from functools import partial
@@ -31,6 +32,8 @@ MOMENTS = (
 )
 """A shard may be struck just as one of these is sent to it."""
 SITE_MOMENTS = (*MOMENTS, said.AskAccount, said.Begin, said.Reported)
+STREAM_MOMENTS = (said.Done, said.Done, said.Reported)
+"""A shard sends most of its commands when it gets one of these."""
 SITE_FAULTS_WALL_S = (0.3, 0.9, 1.2, 2.5, 6, 25)
 
 
@@ -41,6 +44,7 @@ def kind_of(message: Message) -> type:
 
 def sharded(seed: int, base: type[Trial]) -> type[Trial]:
     rng, for_sites = Random(f"{seed} shards"), Random(f"{seed} shards' sites")
+    for_streams = Random(f"{seed} shards' streams")
 
     class ShardedTrial(base):
         def __init__(self, *given: Any, policy: str = "", **more: Any) -> None:
@@ -48,6 +52,7 @@ def sharded(seed: int, base: type[Trial]) -> type[Trial]:
             super().__init__(*given, policy=f"{policy}\nshards.count = {rng.randint(1, 4)}", **more)
             self._aimed = rng.choices(MOMENTS, k=rng.choice((0, 1, 3, 8)))
             self._aimed_at_sites = for_sites.choices(SITE_MOMENTS, k=for_sites.choice((0, 2, 5, 12)))
+            self._aimed_at_streams = for_streams.choices(STREAM_MOMENTS, k=for_streams.choice((0, 2, 5, 12)))
             for _ in range(rng.choice((0, 0, 1, 3))):
                 self.world.timeline.at(rng.uniform(0, SPAN_S), self._strike_any)
             self.busy_until_s = max(self.busy_until_s, SPAN_S)
@@ -70,6 +75,9 @@ def sharded(seed: int, base: type[Trial]) -> type[Trial]:
                     self._aimed_at_sites.remove(kind)
                     after_s = for_sites.choice((0, 0, 1, 3)) * self._delay_wall_s * shard.speed
                     self.world.timeline.after(after_s, partial(self._strike_sites, shard.name))
+                if shard and kind in self._aimed_at_streams and for_streams.random() < chance:
+                    self._aimed_at_streams.remove(kind)
+                    self._strike_streams(shard)
 
             with patch.object(SimulatedStream, "send", send_and_strike):
                 outcome = super().judge()
@@ -88,6 +96,14 @@ def sharded(seed: int, base: type[Trial]) -> type[Trial]:
                     self.offer(Fault(self.now_s, kind, nodes=(site,), for_s=for_s))
                 else:
                     self.offer(Fault(self.now_s, kind, site, for_s=for_s))
+
+        def _strike_streams(self, shard: SimulatedShard) -> None:
+            for_s = for_streams.choice(FREEZES_WALL_S) * shard.speed
+            if for_streams.random() < 0.5:
+                return self.strand_shard(shard, for_streams.choice((0, for_s, for_s)))
+            stations = [station.name for station in self.world.fleet.stations]
+            count = for_streams.choice((1, 1, len(stations) // 2, len(stations)))
+            self.cut_shard_from(shard, for_streams.sample(stations, count), for_s)
 
         def _strike_any(self) -> None:
             if shards := self.shards():

@@ -170,6 +170,21 @@ class Trial:
         else:
             shard.freeze(for_s)
 
+    def strand_shard(self, shard: SimulatedShard, frozen_s: float = 0) -> None:
+        """Have a shard replaced without its knowing. It goes on sending to the stations, if so after a freeze."""
+        self.disturb("shard", [shard.name], frozen_s)
+        self.busy_until_s = max(self.busy_until_s, self.now_s + frozen_s)
+        shard.stream.break_unnoticed()
+        if frozen_s:
+            shard.freeze(frozen_s)
+
+    def cut_shard_from(self, shard: SimulatedShard, stations: Sequence[str], for_s: float) -> None:
+        """Cut the streams between a shard and some stations, which still reach its site and the leader."""
+        self.disturb("shard", [shard.name], for_s)
+        self.busy_until_s = max(self.busy_until_s, self.now_s + for_s)
+        shard.stations.cut_off.update(stations)
+        self.world.timeline.after(for_s, lambda: shard.stations.cut_off.difference_update(stations))
+
     def lag(self, station: str, for_s: float) -> None:
         """Hold up a station's loop, as too much work would."""
         self.busy_until_s = max(self.busy_until_s, self.now_s) + for_s

@@ -39,7 +39,7 @@ from overfly.model.messaging.messages import (
     encode,
     glimpse_command,
 )
-from overfly.model.ports import Host
+from overfly.model.ports import Host, KeyHolder
 
 LIFETIME_S = 6 * 3600
 """How long a control bundle stays valid after it was sent. Its sender repeats the message long before that."""
@@ -80,26 +80,41 @@ class _Rejected(Exception):
     pass
 
 
-class Signer:
-    def __init__(self, host: Host, *, on_ground: bool) -> None:
-        self._host, self._on_ground = host, on_ground
-        disk = None if on_ground or host.signing_key is None else host.disk
-        self._serial, self._accepted = count(), AcceptedBundles(disk, host.now())
-        self._duplicates = 0
-        self._counted_s = -math.inf
-        self.sent_s = -math.inf
-        """When the last bundle that was accepted was sent, by its sender's clock. If it is unsigned, when it came."""
+class Signatory:
+    """Only signs. It needs no disk and no log, so a shard can be one."""
+
+    def __init__(self, holder: KeyHolder, marks: Callable[[], bytes], *, on_ground: bool) -> None:
+        self._holder, self._marks, self._on_ground, self._serial = holder, marks, on_ground, count()
 
     def sign(self, satellite: str, message: Telecommand | Telemetry) -> bytes:
         """Return the signed body of a control bundle to or from that satellite."""
-        if (key := self._host.signing_key) is None:
+        if (key := self._holder.signing_key) is None:
             return encode(message)
-        now_s, marks = self._host.now(), self._host.witness.sealed
+        now_s, marks = self._holder.now(), self._marks()
         signed = Signed(
             satellite, self._on_ground, now_s, next(self._serial), marks, encode(message), codec.PROTOCOL
         )
         content = codec.encode_bare(signed)
         return self._tag(key, signed, content) + content
+
+    def _tag(self, key: bytes, signed: Signed, content: bytes) -> bytes:
+        """Nodes of protocol 1 do not read `protocol`. Each later one adds a byte, so that its tags fail there."""
+        own_key = satellite_key(key, signed.satellite) if self._on_ground else key
+        return hmac.digest(own_key, bytes(signed.protocol - 1) + content, "sha256")[:_TAG_BYTES]
+
+
+class Signer(Signatory):
+    """Signs control bundles, and opens those that come."""
+
+    def __init__(self, host: Host, *, on_ground: bool) -> None:
+        super().__init__(host, lambda: host.witness.sealed, on_ground=on_ground)
+        self._host = host
+        disk = None if on_ground or host.signing_key is None else host.disk
+        self._accepted = AcceptedBundles(disk, host.now())
+        self._duplicates = 0
+        self._counted_s = -math.inf
+        self.sent_s = -math.inf
+        """When the last bundle that was accepted was sent, by its sender's clock. If it is unsigned, when it came."""
 
     def open_telecommand(self, data: bytes) -> Telecommand | None:
         """Verify and decode a telecommand. Return None if it is rejected, a duplicate or of an unknown kind."""
@@ -153,8 +168,3 @@ class Signer:
         if self._host.now() >= self._counted_s + DUPLICATES_EVERY_S:
             self._host.log(DuplicateControlBundles(count=self._duplicates))
             self._duplicates, self._counted_s = 0, self._host.now()
-
-    def _tag(self, key: bytes, signed: Signed, content: bytes) -> bytes:
-        """Nodes of protocol 1 do not read `protocol`. Each later one adds a byte, so that its tags fail there."""
-        own_key = satellite_key(key, signed.satellite) if self._on_ground else key
-        return hmac.digest(own_key, bytes(signed.protocol - 1) + content, "sha256")[:_TAG_BYTES]

@@ -37,7 +37,6 @@ from overfly.ground.service.previews import PreviewService
 from overfly.ground.shard.shard import Shard
 from overfly.ground.site_parts import SiteParts
 from overfly.ground.station import StationCore
-from overfly.ground.stream.messages import Direct
 from overfly.ground.turns import Lookups
 from overfly.model.errors import Unavailable
 from overfly.model.events.index import FAILURES
@@ -98,7 +97,15 @@ class SiteCore(StationCore):
         )
         self._surplus = Surplus(host, self.membership, self.calls, self.products, self.registry, checked)
         parts = SiteParts(
-            host, fleet, contacts, self.router, self.membership, self.registry, self.tell, self.calls
+            host,
+            fleet,
+            contacts,
+            self.router,
+            self.membership,
+            self.registry,
+            self.tell,
+            self.calls,
+            self.read,
         )
         make_leader = partial(Leader, parts)
         self._election = Election(
@@ -222,9 +229,7 @@ class SiteCore(StationCore):
     def _to_leader(self, message: msg.Message) -> None:
         if self._election.to_leader(message):
             return
-        if isinstance(message, msg.StationReport) and (seat := self.membership.seat_of(message.job)):
-            self.host.shards.pass_on(seat, Direct(message))
-        elif isinstance(
+        if isinstance(
             message,
             msg.Admit | msg.DryRun | msg.Cancel | msg.AskRuns | msg.GiveUpArchive | msg.OperatorMessage,
         ):
@@ -312,12 +317,16 @@ class ComputingSite(SiteCore, ComputingStation):
     """A control site of a fleet that may process on the ground."""
 
 
+ShardCore = Shard
+"""The name by which a driver knows a shard."""
+
+
 def site_core(host: SiteHost, fleet: Fleet, contacts: ContactPlan) -> SiteCore:
     """Return the core of a control site, of the kind that `fleet` has."""
     return (ComputingSite if host.name in fleet.working_stations else SiteCore)(host, fleet, contacts)
 
 
-def shard_core(host: ShardHost, fleet: Fleet, contacts: ContactPlan) -> Shard:
+def shard_core(host: ShardHost, fleet: Fleet, contacts: ContactPlan) -> ShardCore:
     """Return the core of one shard, which waits to be attached to a sequencer."""
     return Shard(host, fleet, contacts)
 

@@ -22,3 +22,5 @@ class SiteParts(NamedTuple):
     registry: Registry
     tell: Callable[[str, Message], None]
     calls: Calls
+    read: Callable[[str, bytes], Message | None]
+    """As `StationCore.read`."""

@@ -15,6 +15,7 @@ from overfly.ground.network.border import vetted
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.clocks import DatedTry, shifted, tolerated_s
 from overfly.ground.network.membership import Membership, Places
+from overfly.ground.network.open_streams import REPORT_BYTES, OpenStreams
 from overfly.ground.network.outbox import Outbox
 from overfly.ground.network.repeat_clock import ToldClocks
 from overfly.ground.network.stations import sites_for_pieces
@@ -36,7 +37,7 @@ from overfly.model.jobs.plan import Output
 from overfly.model.messaging.bundles import Bundle, is_preview
 from overfly.model.messaging.messages import Holding, MissedContact, Unbacked
 from overfly.model.messaging.vetting import Implausible
-from overfly.model.ports import StationHost
+from overfly.model.ports import Seat, StationHost
 from overfly.model.timeouts import (
     BEAT_WALL_S,
     CALL_WALL_S,
@@ -90,7 +91,8 @@ class StationCore(Agent):
             host, lambda job: self._forward(self.store.of_job(job), PUSH_AGAIN_BYTES)
         )
         self._to_offer = InTurns[str](host, lambda job: self._forward(self.store.of_job(job), 0))
-        self._to_report_holdings = InTurns[str](host, partial(self._report_holdings, is_repeat=True))
+        self._to_report_holdings = InTurns[str](host, self._report_holdings)
+        self.shard_streams = OpenStreams[Seat, str](host, lambda _, jobs: self._to_report_holdings.add(jobs))
         self._held_up: set[str] = set()
         """The jobs whose products have been logged as held up here for lack of a leader, since one was last heard."""
 
@@ -330,8 +332,8 @@ class StationCore(Agent):
         else:
             self._repeat_s.pop(output.job, None)
 
-    def _report_holdings(self, job: str, *, is_repeat: bool = False) -> None:
-        """News goes straight to the site of the job's shard. A repeat goes by the leader, in case that link is cut.
+    def _report_holdings(self, job: str) -> None:
+        """Send a report to the job's shard, on that shard's own stream if there is one, and else by the leader.
 
         No report lists late pieces. One is sent for them even if it is empty, so that word of the job's end comes.
         """
@@ -340,8 +342,12 @@ class StationCore(Agent):
         if not ((report := self._report_on(job)).arrivals or report.spares or job in self.store.late_jobs()):
             return
         self._repeat_s[job] = self.host.now() + report.repeat_wall_s * self.host.speed
-        seat = None if is_repeat else self.membership.seat_of(job)
-        self.tell(seat.site if seat else leader, report)
+        seat = self.membership.seat_of(job)
+        if seat and seat in self.shard_streams and len(encoded := msg.encode(report)) <= REPORT_BYTES:
+            self.shard_streams.note(seat, job)
+            self.host.tell_shard(seat, encoded)
+        else:
+            self.tell(leader, report)
 
     def _report_on(self, job: str) -> msg.StationReport:
         products, spares = self._products_of(job), self._spares_of(job)

@@ -6,11 +6,9 @@ did it in one go, they would miss their heartbeats too, and the sites would depo
 
 from collections import Counter
 from collections.abc import Awaitable, Callable, Hashable, Iterable
-from functools import partial
 from itertools import islice
 from typing import Generic, TypeVar
 
-from overfly.model.future import Future
 from overfly.model.ports import Clock, call_next_turn
 
 JOBS_PER_TURN = 4
@@ -24,14 +22,8 @@ _Found = TypeVar("_Found")
 class InTurns(Generic[Item]):
     """A queue whose items are worked on a few at a time. An item that is added while it waits is worked on once."""
 
-    def __init__(
-        self,
-        clock: Clock,
-        work: Callable[[Item], None],
-        pause: Callable[[], Future[None] | None] = lambda: None,
-    ) -> None:
-        """After each item, `pause` may return something for the next to wait for."""
-        self._clock, self._work, self._pause = clock, work, pause
+    def __init__(self, clock: Clock, work: Callable[[Item], None]) -> None:
+        self._clock, self._work = clock, work
         self._waiting: dict[Item, None] = {}
         self._is_busy = False
 
@@ -46,8 +38,6 @@ class InTurns(Generic[Item]):
         for item in list(islice(self._waiting, JOBS_PER_TURN)):
             del self._waiting[item]
             self._work(item)
-            if (awaited := self._pause()) and not awaited.done:
-                return awaited.when_done(partial(call_next_turn, self._clock, self._take_turn))
         self._is_busy = bool(self._waiting)
         if self._is_busy:
             call_next_turn(self._clock, self._take_turn)

@@ -2,14 +2,14 @@
 
 import math
 from collections import OrderedDict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from overfly.contacts.routes import Reach, Router
 from overfly.dtn.forwarding import address
-from overfly.dtn.signatures import Signer
+from overfly.dtn.signatures import Signatory
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.messages import Message, Order, Uplink
 from overfly.model.fleets.contact import BrokenContact
@@ -21,7 +21,7 @@ from overfly.model.messaging.messages import (
     Execute,
     Telecommand,
 )
-from overfly.model.ports import SiteHost
+from overfly.model.ports import Clock
 from overfly.model.timeouts import BEAT_WALL_S
 
 _CROSSING_S = 900
@@ -99,28 +99,32 @@ class Uplinks:
 
     def __init__(
         self,
-        host: SiteHost,
+        clock: Clock,
+        signatory: Signatory,
         router: CommandRouter,
         tell: Callable[[str, Message], None],
-        has_stepped: Callable[[], bool],
+        has_stepped: Callable[[], bool] = bool,
     ) -> None:
         """Once the clock `has_stepped` in this term nothing is sent, since satellites trust a telecommand's time."""
-        self.router, self.signer, self.tell = router, Signer(host, on_ground=True), tell
-        self._clock, self._has_stepped = host, has_stepped
-        self._ends_s: OrderedDict[tuple[str, str], float] = OrderedDict()
-        """By satellite and job: when the latest word of the job's end is due there."""
+        self.router, self._signatory, self.tell = router, signatory, tell
+        self._clock, self._has_stepped = clock, has_stepped
+        self._ends_s: OrderedDict[str, dict[str, float]] = OrderedDict()
+
+    def ends_due_s(self, key: str) -> dict[str, float]:
+        """Return when the latest word of a job's end is due at each satellite to which any has lately been sent."""
+        return dict(self._ends_s.get(key, ()))
 
     def end_is_on_its_way(self, satellite: str, key: str, at_s: float) -> bool:
         """Return whether word of a job's end has been sent that could not have reached the satellite by `at_s`."""
-        return at_s < self._ends_s.get((satellite, key), -math.inf)
+        return at_s < self._ends_s.get(key, {}).get(satellite, -math.inf)
 
-    def _note_ends(self, satellite: str, ended: EndJobs, due_s: float) -> None:
+    def note_end(self, key: str, due_s: Mapping[str, float]) -> None:
+        """Note that word of a job's end is on its way to these satellites."""
         ends_s, now_s = self._ends_s, self._clock.now()
-        while ends_s and next(iter(ends_s.values())) < now_s - _CROSSING_S:
+        while ends_s and max(next(iter(ends_s.values())).values()) < now_s - _CROSSING_S:
             ends_s.popitem(last=False)
-        for job in ended.jobs if due_s < now_s + _CROSSING_S else ():
-            ends_s[satellite, job.key] = due_s
-            ends_s.move_to_end((satellite, job.key))
+        if soon_s := {satellite: at_s for satellite, at_s in due_s.items() if at_s < now_s + _CROSSING_S}:
+            ends_s[key] = ends_s.pop(key, {}) | soon_s
 
     def send(
         self, satellite: str, telecommand: Telecommand, way: CommandRoute | None = None
@@ -135,8 +139,8 @@ class Uplinks:
         if way and not way.route:
             self.tell(way.station, Order(telecommand))
         elif way:
-            body = self.signer.sign(satellite, self.router.with_charges(satellite, telecommand))
+            body = self._signatory.sign(satellite, self.router.with_charges(satellite, telecommand))
             self.tell(way.station, Uplink(address(way.station, satellite, body, way.route)))
-            if isinstance(telecommand, EndJobs):
-                self._note_ends(satellite, telecommand, way.route[-1].end_s)
+            for job in telecommand.jobs if isinstance(telecommand, EndJobs) else ():
+                self.note_end(job.key, {satellite: way.route[-1].end_s})
         return way

@@ -6,6 +6,7 @@ from overfly.model.fleets.fleet import Fleet
 from overfly.model.policy import MAX_SHARDS
 
 _SATELLITES_FOR_ONE_SHARD = 120
+_MOST_SATELLITES_FOR_A_SHARD = 350
 
 
 def workers_wanted(fleet: Fleet) -> int:
@@ -15,6 +16,13 @@ def workers_wanted(fleet: Fleet) -> int:
 
 
 def shards_wanted(fleet: Fleet) -> int:
-    """Return how many shards a leader has. A larger fleet is run at a lower speed, so the number grows more slowly."""
-    by_size = math.ceil(math.sqrt(len(fleet.satellites) / _SATELLITES_FOR_ONE_SHARD))
+    """Return how many shards a leader has.
+
+    A small fleet is run at a higher speed, so the number at first grows more slowly than the fleet. After a mass
+    failure, the shards of a large one need a core for every few hundred satellites.
+    """
+    count = len(fleet.satellites)
+    by_size = math.ceil(
+        max(math.sqrt(count / _SATELLITES_FOR_ONE_SHARD), count / _MOST_SATELLITES_FOR_A_SHARD)
+    )
     return fleet.policy.shards.count or min(by_size, MAX_SHARDS)

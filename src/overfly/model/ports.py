@@ -192,7 +192,16 @@ class NamedClock(NodeClock, Protocol):
     def name(self) -> str: ...
 
 
-class Host(NamedClock, Protocol):
+class KeyHolder(NamedClock, Protocol):
+    @property
+    def signing_key(self) -> bytes | None:
+        """The key that signs and verifies control bundles (see `dtn/signatures.py`).
+
+        It is None in a simulation, and at a station that is not a control site.
+        """
+
+
+class Host(KeyHolder, Protocol):
     """The services that a driver gives every node: a clock, a disk, an event log and a radio."""
 
     @property
@@ -207,13 +216,6 @@ class Host(NamedClock, Protocol):
 
     def logging_together(self) -> AbstractContextManager[None]:
         """Hold back the events of a block, and log either all of them at its end or, after any error, none."""
-
-    @property
-    def signing_key(self) -> bytes | None:
-        """The key that signs and verifies control bundles (see `dtn/signatures.py`).
-
-        It is None in a simulation, and at a station that is not a control site.
-        """
 
     @property
     def maker_keys(self) -> MakerKeys: ...
@@ -541,22 +543,32 @@ class StationHost(WorkerHost, Protocol):
         A short message does not wait for a long one, and so may overtake it.
         """
 
+    def tell_shard(self, seat: "Seat", message: bytes) -> None:
+        """Send a message on the stream that a shard has opened to this station. It may be lost if that ends."""
+
     def long_bytes_from(self, station: str) -> int:
         """Count the bytes of long messages from `station` so far, including those of one that is still arriving."""
 
 
-class ShardHost(NamedClock, Protocol):
+class ShardHost(KeyHolder, Protocol):
     """All that a driver gives a shard, besides its stream. The name is that of its site."""
 
     @property
     def sealing_key(self) -> bytes: ...
 
     @property
-    def signing_key(self) -> bytes | None: ...
-
-    @property
     def behind_s(self) -> float:
         """For how long messages from the sequencer may have waited to be read."""
+
+    @property
+    def unread_s(self) -> float:
+        """For how long the oldest report that has come straight from a station has waited to be read."""
+
+    def connect(self, stations: Sequence[str]) -> None:
+        """Try to open a stream to each of these stations that has none. The core hears when one opens and ends."""
+
+    def tell(self, station: str, message: bytes) -> None:
+        """Send a message on an open stream. It may be lost if that ends, but the call never blocks."""
 
     def end(self) -> None:
         """End this shard."""
@@ -596,9 +608,6 @@ class ShardProcesses(Protocol):
 
         Messages can be sent to it at once. `lost` is never called before this returns.
         """
-
-    def pass_on(self, seat: Seat, message: Message) -> None:
-        """Give a message to a shard, beside its stream. It is lost unless that shard runs at this site."""
 
 
 class Publisher(Protocol):

@@ -30,6 +30,7 @@ from overfly.model.ports import (
     PlugIns,
     Records,
     Room,
+    Seat,
     ShardProcesses,
 )
 from overfly.model.timeouts import BEAT_WALL_S, ROUND_WALL_S
@@ -109,6 +110,8 @@ class Machine:
         self.cancel = cancel
         self.transmit = transmit
         self.tell = tell
+        self.to_shards: dict[Seat, Callable[[bytes], None]] = {}
+        """This end of each stream that a shard has opened."""
         self._deferred = deque[Callable[[], None]]()
         self.name = name
         self.disk = disk
@@ -163,6 +166,9 @@ class Machine:
 
     def wall_s(self) -> float:
         return self.now() / self.speed
+
+    def tell_shard(self, seat: Seat, message: bytes) -> None:
+        self.to_shards[seat](message)
 
     def long_bytes_from(self, station: str) -> int:
         """Return 0, since a simulated message arrives all at once."""

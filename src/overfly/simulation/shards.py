@@ -19,6 +19,8 @@ from overfly.model.overruns import OverrunReports, log_overrun, tolerance_s
 from overfly.model.ports import Seat, ShardLoss
 from overfly.model.timeouts import CALL_WALL_S
 from overfly.simulation.machine import Machine
+from overfly.simulation.station_streams import StationStreams, StreamNews, pass_to
+from overfly.simulation.terrestrial import Terrestrial
 
 
 class Pipe:
@@ -81,9 +83,14 @@ class SimulatedStream:
     def lose(self, how: ShardLoss, after_wall_s: float = 0) -> None:
         self.up.then(lambda: self._lost(how), after_wall_s)
 
+    def break_unnoticed(self) -> None:
+        """Break so that only the sequencer finds out. The shard takes in what is on its way, and goes on."""
+        self._is_broken = True
+        self.lose("unreachable")
+
     def is_whole(self) -> bool:
         """Return whether a message can cross. If not, none ever will."""
-        here, there, reaches = self._caller.machine, self._site, self._caller.reaches
+        here, there, reaches = self._caller.machine, self._site, self._caller.network.reaches
         if self._is_broken or here is there:
             return not self._is_broken
         if not (
@@ -113,7 +120,7 @@ class SimulatedStream:
 class SimulatedShard:
     """A shard's host."""
 
-    behind_s = 0.0
+    behind_s = unread_s = 0.0
     stream: SimulatedStream
 
     def __init__(self, shards: "SimulatedShards", seat: Seat) -> None:
@@ -123,6 +130,8 @@ class SimulatedShard:
         self._deferred: list[Callable[[], object]] | None = None
         """What it will do when it thaws, if it is frozen."""
         self._busy_until_s = self._lagged_s = 0.0
+        self.stations = StationStreams(seat, machine, shards.machines, shards.network, self.from_station)
+        self.connect, self.tell = self.stations.connect, self.stations.tell
         self._start()
 
     @property
@@ -148,6 +157,9 @@ class SimulatedShard:
 
     def receive(self, message: Message) -> None:
         self._call(lambda: self.core.link.receive(message))
+
+    def from_station(self, station: str, news: StreamNews) -> None:
+        self._call(lambda: pass_to(self.core, station, news))
 
     def end(self) -> None:
         """A frozen shard outlives this, as one would that its site cannot reach. Only its epoch then stops it."""
@@ -183,6 +195,7 @@ class SimulatedShard:
         """Let go of the core, since a timer that is still set keeps this host in memory."""
         if self._is_alive:
             self._is_alive = False
+            self.stations.close()
             self.core.term.resign()
             del self.core
 
@@ -225,7 +238,7 @@ class SimulatedShards:
     contacts: ContactPlan
     delay_wall_s: Callable[[], float] | None
     machines: Mapping[str, Machine]
-    reaches: Callable[[str, str], bool]
+    network: Terrestrial
     new_shard: Callable[["SimulatedShards", Seat], SimulatedShard]
     running: dict[Seat, SimulatedShard] = field(default_factory=dict)
 
@@ -238,10 +251,6 @@ class SimulatedShards:
         if stream.is_whole():
             stream.down.at_once(partial(site.shards.answer, seat, stream))
         return stream
-
-    def pass_on(self, seat: Seat, message: Message) -> None:
-        if shard := self.running.get(seat):
-            shard.receive(message)
 
     def answer(self, seat: Seat, stream: SimulatedStream) -> None:
         if seat.term == stream.term:

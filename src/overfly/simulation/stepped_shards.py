@@ -8,7 +8,7 @@ a process, so one seed gives one record on any number of cores.
 
 import heapq
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from itertools import count
 from typing import Generic, TypeVar
@@ -25,6 +25,7 @@ from overfly.model.ports import Seat
 from overfly.processes.worker import Worker
 from overfly.simulation.machine import Machine
 from overfly.simulation.shards import SimulatedShard, SimulatedShards, SimulatedStream
+from overfly.simulation.station_streams import StreamNews, pass_to
 from overfly.simulation.timeline import Timeline
 
 STEP_S = 1.0
@@ -38,6 +39,7 @@ class _Handed(Struct, Generic[_Word], array_like=True):
     frozen_s: float
     words: list[tuple[int, _Word]]
     """Each has the number of its stream. One with no message only says which stream the shard is attached to."""
+    from_stations: list[tuple[str, StreamNews]]
 
 
 class _Done(Struct, Generic[_Word], array_like=True):
@@ -45,6 +47,8 @@ class _Done(Struct, Generic[_Word], array_like=True):
     due_s: float
     """When the shard's next timer is due."""
     has_ended: bool
+    to_stations: list[tuple[str, bytes]]
+    to_connect: list[str]
 
 
 _HANDED, _DONE = _Handed[ToShard | None], _Done[ToSequencer]
@@ -53,7 +57,7 @@ _HANDED, _DONE = _Handed[ToShard | None], _Done[ToSequencer]
 class _Host:
     """A shard's own side: its core, its timers and its clock, which stands between two steps."""
 
-    behind_s = 0.0
+    behind_s = unread_s = 0.0
 
     def __init__(self, site: Machine, fleet: Fleet, contacts: ContactPlan) -> None:
         self.name, self.speed = site.name, site.speed
@@ -63,6 +67,8 @@ class _Host:
         self._serial = count()
         self._has_ended = False
         self._sent: list[tuple[int, Raw]] = []
+        self._to_stations: list[tuple[str, bytes]] = []
+        self._to_connect: list[str] = []
         self._core = shard_core(self, fleet, contacts)
 
     def now(self) -> float:
@@ -74,9 +80,16 @@ class _Host:
     def end(self) -> None:
         self._has_ended = True
 
+    def connect(self, stations: Sequence[str]) -> None:
+        self._to_connect = list(stations)
+
+    def tell(self, station: str, message: bytes) -> None:
+        self._to_stations.append((station, message))
+
     def step(self, encoded: bytes) -> bytes:
         handed = codec.decode_bare(encoded, _HANDED)
         self._now_s, self.frozen_s, self._sent = handed.now_s, handed.frozen_s, []
+        self._to_stations, self._to_connect = [], []
         for stream, message in handed.words:
             if message is not None:
                 self._core.link.receive(message)
@@ -84,9 +97,13 @@ class _Host:
                 self._core.detach()
             else:
                 self._core.attach(partial(self._send, stream))
+        for station, news in handed.from_stations:
+            pass_to(self._core, station, news)
         while self._timers[0][0] <= self._now_s:
             heapq.heappop(self._timers)[2]()
-        return codec.encode_bare(_Done(self._sent, self._timers[0][0], self._has_ended))
+        return codec.encode_bare(
+            _Done(self._sent, self._timers[0][0], self._has_ended, self._to_stations, self._to_connect)
+        )
 
     def _send(self, stream: int, message: Message) -> None:
         self._sent.append((stream, _encoded(message)))
@@ -99,6 +116,7 @@ class SteppedShard(SimulatedShard):
         self._timeline, self._is_forked = timeline, is_forked
         self._streams: list[SimulatedStream] = []
         self._unsent: list[tuple[int, Raw]] = []
+        self._from_stations: list[tuple[str, StreamNews]] = []
         self._collect: Callable[[], bytes] | None = None
         self._due_s = 0.0
         super().__init__(shards, seat)
@@ -114,6 +132,9 @@ class SteppedShard(SimulatedShard):
     def receive(self, message: Message | None) -> None:
         self._unsent.append((len(self._streams) - 1, _encoded(message)))
 
+    def from_station(self, station: str, news: StreamNews) -> None:
+        self._from_stations.append((station, news))
+
     def _start(self) -> None:
         self._host = _Host(self._machine, self._shards.fleet, self._shards.contacts)
         self._worker = Worker("the simulation", self._host.step) if self._is_forked else None
@@ -121,6 +142,7 @@ class SteppedShard(SimulatedShard):
 
     def _stop(self) -> None:
         self._is_alive = False
+        self.stations.close()
         if self._worker:
             self._worker.close()
 
@@ -130,8 +152,9 @@ class SteppedShard(SimulatedShard):
             self._take(self._collect())
         if not (self._is_alive and site.alive):
             return self._stop()
-        if site.running and (self._unsent or self._due_s <= site.now()):
-            handed, self._unsent = codec.encode_bare(_Handed(site.now(), site.frozen_s, self._unsent)), []
+        if site.running and (self._unsent or self._from_stations or self._due_s <= site.now()):
+            handed = codec.encode_bare(_Handed(site.now(), site.frozen_s, self._unsent, self._from_stations))
+            self._unsent, self._from_stations = [], []
             self._collect = self._worker.ask(handed) if self._worker else partial(self._host.step, handed)
         self._timeline.at((site.now() // STEP_S + 1) * STEP_S, self._step)
 
@@ -140,6 +163,9 @@ class SteppedShard(SimulatedShard):
         self._collect, self._due_s = None, done.due_s
         for stream, message in done.words:
             self._streams[stream].reply(message)
+        for station, sent in done.to_stations:
+            self.tell(station, sent)
+        self.connect(done.to_connect)
         if done.has_ended:
             self.end()
 

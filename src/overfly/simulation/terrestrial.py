@@ -1,6 +1,6 @@
 """The simulated network between stations, which has a short delay and can be partitioned."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from functools import partial
 from typing import NamedTuple
 
@@ -41,11 +41,12 @@ class Terrestrial:
         return not is_cut and self._are_on_one_side(sender, station)
 
     def tell(self, sender: str, station: str, message: bytes) -> None:
-        if not self.reaches(sender, station):
-            return
-        machine = self._machines[station]
-        hear = partial(machine.hear, sender, message)
-        delays_s = self._randomness.delays_s(sender, station)
+        if self.reaches(sender, station):
+            machine = self._machines[station]
+            self.carry(sender, machine, partial(machine.hear, sender, message))
+
+    def carry(self, sender: str, machine: Machine, hear: Callable[[], None]) -> None:
+        delays_s = self._randomness.delays_s(sender, machine.name)
         for delay_s in (0.0,) if delays_s is None else delays_s:
             arrival_s = (
                 self._timeline.now_s + self._randomness.rng.uniform(MIN_DELAY_S, MAX_DELAY_S) + delay_s

@@ -187,7 +187,7 @@ class World:
                 self.contacts,
                 self.stream_delay_wall_s,
                 self.machines,
-                self.terrestrial.reaches,
+                self.terrestrial,
                 self.new_shard,
             )
             if (store := self.fleet.settings.product_store) is not None:

@@ -130,7 +130,7 @@ class Setbacks:
             # Its commands came from a shard, which may have been at any site.
             about |= state.troubled_since(frozenset(), live.revisions[-1].at_s)
         if any(map(state.fleet.is_station, about - state.denied.losses(live.plan).about)):
-            about.add(self._state.site)  # It may be this site that was cut off from that station.
+            about |= state.sites  # It may be the leader or this shard that was cut off from that station.
         return about
 
     def cause(self, blamed: Sequence[str], record: JobRecord, live: LiveJob) -> Cause:

@@ -16,7 +16,7 @@ will repeat.
 from collections import Counter, OrderedDict, deque
 from collections.abc import Callable
 from functools import partial
-from typing import NamedTuple
+from typing import Generic, NamedTuple, TypeVar
 
 from overfly.ground.network import messages as msg
 from overfly.ground.network.stations import Unread
@@ -31,30 +31,32 @@ LONGEST_TURN = 20
 _ENTRY_BYTES = 500
 """About how much memory a report takes beyond its bytes."""
 
+_Read = TypeVar("_Read", bound=msg.Message)
 
-class _Waiting(NamedTuple):
+
+class _Waiting(NamedTuple, Generic[_Read]):
     since_s: float
-    message: msg.Message
+    message: _Read
     sender: str
     size_bytes: int
     since_wall_s: float
 
 
-class Inbox:
+class Inbox(Generic[_Read]):
     """Passes the messages that come over the terrestrial network to `handle`, if `read` lets them in."""
 
     def __init__(
         self,
-        read: Callable[[str, bytes], msg.Message | None],
-        handle: Callable[[msg.Message], None],
+        read: Callable[[str, bytes], _Read | None],
+        handle: Callable[[_Read], None],
         now: Callable[[], float],
         wall_s: Callable[[], float],
         call_soon: Callable[[Callable[[], None]], object],
     ) -> None:
         self._wall_s, self._call_soon = wall_s, call_soon
         self._read, self._handle, self._now = read, handle, now
-        self._from_stations: OrderedDict[tuple[str, str], _Waiting] = OrderedDict()
-        self._telemetry: deque[_Waiting] = deque()
+        self._from_stations: OrderedDict[tuple[str, str], _Waiting[_Read]] = OrderedDict()
+        self._telemetry: deque[_Waiting[_Read]] = deque()
         self._waiting_bytes = Counter[str]()
         self._is_due = False
 
@@ -75,7 +77,7 @@ class Inbox:
         elif message is not None:
             self._handle(message)
 
-    def _queue(self, waiting: _Waiting) -> None:
+    def _queue(self, waiting: _Waiting[_Read]) -> None:
         if self._waiting_bytes[waiting.sender] >= WAITING_BYTES:
             return
         self._waiting_bytes[waiting.sender] += waiting.size_bytes

@@ -29,6 +29,7 @@ from overfly.ground.stream import messages as said
 from overfly.ground.stream.admission import Confirm
 from overfly.ground.stream.changes import Blamed, Slipped
 from overfly.ground.stream.requests import Verdict
+from overfly.ground.uplink import Uplinks
 from overfly.model.calls.audit_log import Act
 from overfly.model.errors import Unavailable
 from overfly.model.events.failures import InternalError
@@ -66,9 +67,10 @@ class LiveJobs:
         passes: PassSchedule,
         vacating: Vacating,
         confirmations: Confirmations,
+        uplinks: Uplinks,
     ) -> None:
         self._host, self._state, self._shards, self._writer = host, state, shards, writer
-        self._committer, self._confirmations = committer, confirmations
+        self._committer, self._confirmations, self._uplinks = committer, confirmations, uplinks
         self._planners, self._incidents, self._passes, self._vacating = planners, incidents, passes, vacating
         self.saved: dict[str, SavedJob] = {}
         """The jobs that have a controller, as they were last written."""
@@ -204,14 +206,18 @@ class LiveJobs:
         self._state.publish(Slipped(record, asked.history.revisions))
         return Verdict(True)
 
-    async def _mark_logged(self, asked: said.MarkLogged) -> None:
+    def _announced(self, asked: said.MarkLogged | said.Close) -> SavedJob:
         job = self.saved[asked.key]
         job.is_logged = job.is_announced = True
+        self._uplinks.note_end(asked.key, asked.told_s)
+        return job
+
+    async def _mark_logged(self, asked: said.MarkLogged) -> None:
+        self._announced(asked)
         await self._writer.mark_logged(asked.key)
 
     async def _close(self, asked: said.Close) -> Verdict:
-        job = self.saved[key := asked.key]
-        job.is_logged = job.is_announced = True
+        key, job = asked.key, self._announced(asked)
         try:
             await self._vacating.close(job.live, job.record.due_s + EXPIRY_S)
         except (Deposed, Unavailable):

@@ -5,6 +5,7 @@ from functools import partial
 
 from msgspec import json
 
+from overfly.dtn.signatures import Signer
 from overfly.ground.bugs import Bug
 from overfly.ground.estimation.incidents import IncidentLog
 from overfly.ground.estimation.outages import read_outages
@@ -87,7 +88,7 @@ SequencerCall = msg.DryRun | msg.AskBudgets | msg.GiveUpArchive | msg.OperatorMe
 
 class Sequencer:
     def __init__(self, site: SiteParts, term: int) -> None:
-        host, fleet, contacts, router, membership, registry, tell, calls = site
+        host, fleet, contacts, router, membership, registry, tell, calls, _ = site
         self._host, self._registry = host, registry
         self.shards = shards = Shards(host, term, shards_wanted(fleet))
         self._membership = membership
@@ -100,13 +101,24 @@ class Sequencer:
         self.committer = committer = Committer(fleet, contacts, host.planners, self.term, host.now)
         writer.battery_records = self._flight_entry
         self.planners = planners = PlannerQueue(host, state, shards, committer)
-        uplinks = Uplinks(host, CommandRouter(router, state), tell, writer.has_stepped)
+        signer = Signer(host, on_ground=True)
+        uplinks = Uplinks(host, signer, CommandRouter(router, state), tell, writer.has_stepped)
         self._link_canceller = LinkCanceller(host, state, writer, committer, uplinks)
         self.passes = passes = PassSchedule(host, term, tell)
         self._vacating = vacating = Vacating(host, state, writer, committer, uplinks)
         confirmations = Confirmations(state, calls)
         self.jobs = jobs = LiveJobs(
-            host, state, shards, writer, committer, planners, incidents, passes, vacating, confirmations
+            host,
+            state,
+            shards,
+            writer,
+            committer,
+            planners,
+            incidents,
+            passes,
+            vacating,
+            confirmations,
+            uplinks,
         )
         self._overstays = Overstays(state, shards, committer.ledger, jobs.saved)
         self._exchanges = exchanges = Exchanges(host, state, planners, jobs)
@@ -115,8 +127,8 @@ class Sequencer:
             host, state, shards, registry, writer, committer, planners, jobs, exchanges
         )
         fence = OrderFence(state, writer)
-        self._outlet = Outlet(host, shards, uplinks, fence, jobs)
-        self.reports = JobReports(site, self.term, shards, jobs, uplinks, fence, self.admissions.has_turn)
+        self._outlet = Outlet(host, shards, fence)
+        self.reports = JobReports(site, state, shards, jobs, uplinks, fence, self.admissions.has_turn)
         seats = Seats(state, shards, host.records, writer)
         self.succession = Succession(host, state, shards, seats, jobs, self.admissions)
         self._hearings = Hearings(state, writer)
@@ -139,6 +151,7 @@ class Sequencer:
             writer,
             committer.flight,
             uplinks,
+            signer,
             incidents,
             self.learning,
             self._hearings,

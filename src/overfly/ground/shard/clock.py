@@ -16,7 +16,7 @@ class OnSequencersTime:
     """A `ShardHost` that differs from `host` only in its clock."""
 
     def __init__(self, host: ShardHost) -> None:
-        self._host, self.end = host, host.end
+        self._host, self.end, self.connect, self.tell = host, host.end, host.connect, host.tell
         self.name, self.sealing_key, self.signing_key = host.name, host.sealing_key, host.signing_key
         self._added_s, self._latest_s = 0.0, -math.inf
 
@@ -31,6 +31,10 @@ class OnSequencersTime:
     @property
     def behind_s(self) -> float:
         return self._host.behind_s
+
+    @property
+    def unread_s(self) -> float:
+        return self._host.unread_s
 
     def set_by(self, past_s: float, own_lead_s: float) -> None:
         """Take in that the sequencer's clock is past `past_s`, and that the host's is at least `own_lead_s` ahead."""

@@ -10,7 +10,6 @@ stream ends, only those jobs keep their controllers. The others are inherited fr
 from collections.abc import Callable, Iterable
 from functools import partial
 
-from overfly.dtn.proofs import Warrantor
 from overfly.ground.bugs import Bug, RemoteBug
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.stores import RoomTaken
@@ -37,23 +36,21 @@ _NOT_WRITING = (State.FOLLOWING, State.COLLECTING, State.PLANNING)
 
 
 class JobRunner:
-    link: Link
-    """The stream to the present sequencer."""
-
-    def __init__(self, host: ShardHost, state: FleetState, handlers: Handlers, router: CommandRouter) -> None:
-        self._host, self._state, self._router = host, state, router
+    def __init__(
+        self, host: ShardHost, state: FleetState, handlers: Handlers, router: CommandRouter, deeds: Deeds
+    ) -> None:
+        self._host, self._state, self._router, self._deeds = host, state, router, deeds
         self.controllers: dict[str, JobController] = {}
         self._movable = MovableJobs(handlers, self.controllers, self._log_error)
         self._dependents = Dependents()
-        self._deeds = Deeds(router, Warrantor(host.sealing_key, host.signing_key))
-        self._to_tell = InTurns(host, self._tell, self._pause)
+        self._to_tell = InTurns(host, self._tell)
         self._endings: dict[str, Future[JobRecord]] = {}
         self._cancelled_by: dict[str, str] = {}
         self._repairs: dict[str, act.RequestPlan] = {}
         """What each job that waits for the planners has asked for."""
         self._put_off: list[Callable[[], None]] | None = []
         """The events that have come while there was no sequencer. It is None while there is one."""
-        self._to_catch_up = InTurns[Callable[[], None]](host, lambda handle: handle(), self._pause)
+        self._to_catch_up = InTurns[Callable[[], None]](host, lambda handle: handle())
         handlers.hear(said.Inherited, lambda job: self._add(job.record, job.live, is_logged=job.is_logged))
         handlers.hear(said.Begin, self._begin)
         handlers.hear(said.NodeChanged, lambda word: self.node_changed(word.node))
@@ -65,11 +62,10 @@ class JobRunner:
         handlers.hear(said.LetGo, lambda word: self._let_go(word.keys))
         handlers.serve(said.AskRepair, self._plan_request)
 
-    async def await_deeds(self) -> None:
-        await self._deeds.confirm(self.link)
-
-    def _pause(self) -> Future[None] | None:
-        return self._deeds.pause(self.link)
+    @property
+    def link(self) -> Link:
+        """The stream to the present sequencer."""
+        return self._deeds.link
 
     @property
     def has_begun(self) -> bool:
@@ -91,6 +87,7 @@ class JobRunner:
 
     def _begin(self, word: said.Begin) -> None:
         self.drop(word.gone)
+        self._deeds.mark = word.mark
         inherited = dict.fromkeys(key for key, job in self.controllers.items() if job.state is State.NEW)
         for outage in self._state.outages:  # Its announcement may have been lost with a sequencer.
             resumed = (key for key in self._dependents.jobs(outage.node) if key not in inherited)
@@ -194,7 +191,7 @@ class JobRunner:
     def _perform(self, controller: JobController, action: act.Action) -> None:
         key, spawn = controller.record.key, self._state.term.spawn
         if isinstance(action, Deed):
-            self._deeds.send(self.link, key, action)
+            self._deeds.do(key, action)
         match action:
             case act.SetTimer():
                 fire = partial(self.handle, controller, events.TimerFired(action.serial))
@@ -287,9 +284,10 @@ class JobRunner:
             if not (await self.link.ask(save)).is_yes:
                 return self.handle(controller, events.Unconfirmed())
         else:
-            await self.link.ask(said.MarkLogged(record.key))
+            await self.link.ask(said.MarkLogged(record.key, await self._deeds.tell_end(record.key)))
         self.handle(controller, events.Saved(record, controller.live))
 
     async def _close(self, key: str) -> None:
-        if (await self.link.ask(said.Close(key))).is_yes:
+        """The job stays in the records until word of its end has left, so that an heir would send that."""
+        if (await self.link.ask(said.Close(key, await self._deeds.tell_end(key)))).is_yes:
             self.drop([key])

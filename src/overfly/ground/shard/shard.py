@@ -1,7 +1,7 @@
 """Builds a shard, passes the nodes' reports to its jobs, and answers calls about them.
 
-A shard has a clock, the contact plan and its stream to a sequencer. Its `FleetState` is a replica, which only the
-sequencer's changes alter. It has no ledger, no records and no network.
+A shard has a clock, the contact plan, and its streams to a sequencer and to the stations. Its `FleetState` is a
+replica, which only the sequencer's changes alter. It has no ledger, no records and no log.
 
 Without a sequencer its jobs stand still. It may be attached to the next one, and ends if none comes.
 """
@@ -20,7 +20,9 @@ from overfly.ground.records.schema import encode
 from overfly.ground.repeats import answer_cancel
 from overfly.ground.shard.admitting import Admitting
 from overfly.ground.shard.clock import OnSequencersTime
+from overfly.ground.shard.deeds import Deeds
 from overfly.ground.shard.runner import JobRunner
+from overfly.ground.shard.station_reports import StationReports
 from overfly.ground.shard.stations import ToldStations
 from overfly.ground.shard.submissions import Submissions
 from overfly.ground.stream import messages as said
@@ -47,14 +49,16 @@ class Shard:
         self._handlers = handlers = Handlers()
         stations = ToldStations(host, fleet)
         self.state = state = FleetState(host, fleet, contacts, stations, self.term)
-        self.jobs = JobRunner(host, state, handlers, CommandRouter(Router(fleet, contacts), state))
+        router = CommandRouter(Router(fleet, contacts), state)
+        self._deeds = Deeds(host, router)
+        self.jobs = JobRunner(host, state, handlers, router, self._deeds)
+        self.streams, self.reports = self._deeds.streams, StationReports(host, state, self.jobs)
         for kind in get_args(AnyChange):
             handlers.hear(kind, self._apply)
         handlers.hear(EvidenceRecalled, self._recall)
         handlers.hear(StationNews, stations.take)
         handlers.hear(said.Reported, self._reported)
-        handlers.hear(msg.StationReport, self._station_reported)
-        handlers.hear(said.Direct, self._take_direct)
+        handlers.hear(msg.StationReport, self.reports.take)
         handlers.serve(Call, self._answer)
         handlers.serve(said.AskAccount, self._account)
         self._begin_stream(lambda _: None)
@@ -74,7 +78,7 @@ class Shard:
     def _begin_stream(self, to_sequencer: Callable[[codec.Message], None]) -> None:
         """Submissions end with their stream, since their turns do."""
         host, state = self._host, self.state
-        self.link = self.jobs.link = link = Link(self.term, to_sequencer, self._handlers)
+        self.link = self._deeds.link = link = Link(self.term, to_sequencer, self._handlers)
         self.submissions = Submissions(host, state, link, Admitting(host, state, link, self.jobs).decide)
         link.hear(msg.HungUp, self.submissions.hung_up)
 
@@ -106,10 +110,16 @@ class Shard:
         if isinstance(change, TermChanged):  # That comes with every heartbeat.
             self._host.set_by(change.confirmed_s, change.leads_s.get(self._host.name, -math.inf))
             self._unled_wall_s = 0
-            self.term.spawn(self.jobs.await_deeds)
+            self._keep_up_with_stations()
             clock = self.state.repeat_clock
             clock.count(self._host.now(), is_behind=self.state.is_behind)
             self.link.send(Undecided(self.submissions.undecided_s, self._host.behind_s, clock.stood_s))
+
+    def _keep_up_with_stations(self) -> None:
+        stations = (station.name for station in self.state.fleet.stations)
+        self._host.connect(list(filter(self.state.membership.hears, stations)))
+        if self.jobs.has_begun:
+            self.reports.catch_up()
 
     async def _answer(self, asked: Call) -> Answered:
         match call := asked.call:
@@ -129,16 +139,6 @@ class Shard:
         if record is None or not record.ended:
             raise Unavailable
         return answer_cancel(record)
-
-    def _take_direct(self, word: said.Direct) -> None:
-        if self.jobs.under_way(word.report.job):
-            self._station_reported(word.report)
-        elif self.jobs.has_begun:
-            self.link.send(word.report)  # Only the records can tell whether the job has ended.
-
-    def _station_reported(self, report: msg.StationReport) -> None:
-        if controller := self.jobs.under_way(report.job):
-            self.jobs.handle(controller, controller.credence.of_station_report(report))
 
     def _reported(self, word: said.Reported) -> None:
         for report in word.telemetry.reports:

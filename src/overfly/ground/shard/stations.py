@@ -22,8 +22,9 @@ class ToldStations:
             self.first_tries.recall(news.troubles)
 
     def unread(self) -> Unread:
-        """Reports wait at the site, and then on the stream."""
-        return Unread(*(waited_s + self._host.behind_s for waited_s in self._news.unread))
+        """Reports wait at the leader's site and then on its stream, or else here if they have come straight."""
+        reports_s, telemetry_s = (waited_s + self._host.behind_s for waited_s in self._news.unread)
+        return Unread(max(reports_s, self._host.unread_s), telemetry_s)
 
     def hears(self, station: str) -> bool:
         return station not in self._news.silent

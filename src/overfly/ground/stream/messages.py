@@ -1,7 +1,7 @@
 """What the sequencer and a shard say to each other, besides `changes.py` and `admission.py`.
 
 All of it is plain data.
-Every write, plan, telecommand and event passes through the sequencer, in the order of its shard's stream.
+Every write, plan and event passes through the sequencer, in the order of its shard's stream.
 """
 
 from typing import TYPE_CHECKING, Any, ClassVar, Union
@@ -17,8 +17,8 @@ from overfly.ground.stream.requests import QUEUED_WALL_S, Answered, Outcome, Req
 from overfly.model.codec import Message
 from overfly.model.jobs.history import JobHistory
 from overfly.model.jobs.job import JobRecord
-from overfly.model.jobs.plan import CommandRoute, Plan, PlanRequest, Progress
-from overfly.model.messaging.messages import Telecommand, Telemetry
+from overfly.model.jobs.plan import Plan, PlanRequest, Progress
+from overfly.model.messaging.messages import Telemetry
 from overfly.model.operations.incident import Failure
 
 # Results
@@ -42,7 +42,14 @@ class Account(Message, frozen=True):
     evidence: EvidenceRecalled
 
 
-Result = Account | Verdict | Outcome | Answered | admission.Result | Requests | None
+class Done(Message, frozen=True):
+    """Confirms a deed."""
+
+    mark: bytes
+    """The witnesses' mark of the sequencer's latest write."""
+
+
+Result = Account | Done | Verdict | Outcome | Answered | admission.Result | Requests | None
 
 
 # From a shard, about a live job
@@ -98,47 +105,44 @@ class SaveEnd(Request[Verdict], frozen=True):
 
 class MarkLogged(Request[None], frozen=True):
     key: str
+    told_s: dict[str, float]
+    """When word of the job's end is due at each satellite."""
 
 
 class Close(Request[Verdict], frozen=True):
     """Asks for an ended job's plan to be released. The verdict is no if that has met a bug."""
 
     key: str
+    told_s: dict[str, float]
 
 
-class Log(Message, frozen=True):
+class Log(Request[Done], frozen=True):
     event: str
     fields: dict[str, Any]
 
 
-class Tell(Message, frozen=True):
+class Relay(Request[Done], frozen=True):
+    """Asks for a message to be sent to a station as it is. A telecommand in it has been signed."""
+
     station: str
-    message: msg.Message
+    encoded: bytes
 
 
-class Transmit(Message, frozen=True):
-    key: str
-    satellite: str
-    telecommand: Telecommand
-    way: CommandRoute
+Deed = Log | Relay
 
 
-Deed = Log | Tell | Transmit
-
-
-class Fenced(Message, frozen=True):
+class Fenced(Request[Done], frozen=True):
     """Deeds that are done once the term and the epoch of the key have been confirmed, and otherwise never."""
 
     key: str
     deeds: tuple[Deed, ...]
 
 
-class AwaitDeeds(Request[None], frozen=True):
-    """Is answered once all the deeds that came before it have been done."""
+class Returned(Message, frozen=True):
+    """A station's message that the shard cannot deal with. It counts as sent to the leader by that station."""
 
-
-class Echo(Request[None], frozen=True):
-    """Is answered as soon as it is read."""
+    station: str
+    encoded: bytes
 
 
 class Doubted(Message, frozen=True):
@@ -196,6 +200,8 @@ class Inherited(Message, frozen=True):
 class Begin(Message, frozen=True):
     """Says that the ledger has been rebuilt, and that every inherited job has been handed over."""
 
+    mark: bytes
+    """As in `Done`."""
     gone: tuple[str, ...] = ()
     """The jobs in the shard's account that the records do not have."""
 
@@ -247,15 +253,6 @@ class LetGo(Message, frozen=True):
     keys: tuple[str, ...]
 
 
-# From a shard's own site
-
-
-class Direct(Message, frozen=True):
-    """A station's report that has not come by way of the sequencer."""
-
-    report: msg.StationReport
-
-
 # On the stream
 
 if TYPE_CHECKING:
@@ -279,8 +276,6 @@ class Replied(Message, frozen=True):
 ToSequencer = (
     Asked
     | Replied
-    | Deed
-    | Fenced
     | admission.ToSequencer
     | Revert
     | WithdrawRepair
@@ -289,7 +284,7 @@ ToSequencer = (
     | Evidence
     | Erred
     | Unfollow
-    | msg.StationReport
+    | Returned
 )
 ToShard = (
     Asked
@@ -299,7 +294,6 @@ ToShard = (
     | Inherited
     | Begin
     | Reported
-    | Direct
     | msg.StationReport
     | admission.ToShard
     | NodeChanged

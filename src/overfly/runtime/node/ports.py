@@ -32,6 +32,7 @@ from overfly.model.ports import (
     PlugIns,
     Records,
     Room,
+    Seat,
     ShardProcesses,
     Witnessing,
 )
@@ -49,6 +50,7 @@ from overfly.runtime.node.gauge import FileGauge
 from overfly.runtime.node.operator_log import OPERATOR_LOG, OperatorLog
 from overfly.runtime.node.plug_ins import ForkedPlugIns
 from overfly.runtime.node.room import RoomGauge
+from overfly.runtime.node.station_streams import StreamsFromShards
 from overfly.runtime.node.terrestrial import Terrestrial
 from overfly.runtime.node.true_orbits import TrueOrbits
 from overfly.runtime.radio.link_faults import LinkFaults
@@ -272,14 +274,21 @@ class StationProcessHost(ProcessHost):
         self.network = Terrestrial(
             name, addresses, self.link_faults.cut, self.identity, fleet.sites, message_bytes(fleet)
         )
+        self.shard_streams = StreamsFromShards(partial(self.link_faults.cut, name))
         self.network.has_retired = lambda node: fleet.has_retired(node, self.now())
         self.witness = self.network.witness = Witness(deployment.folders.node(name), deployment.fleet.sites)
 
     def tell(self, station: str, message: bytes) -> None:
+        self._send_after_sync(partial(self.network.tell, station, message))
+
+    def tell_shard(self, seat: Seat, message: bytes) -> None:
+        self._send_after_sync(partial(self.shard_streams.tell, seat, message))
+
+    def _send_after_sync(self, send: Callable[[], None]) -> None:
         if self._after_sync is None:
-            self.network.tell(station, message)
+            send()
         else:
-            self._after_sync.append(partial(self.network.tell, station, message))
+            self._after_sync.append(send)
 
     @property
     def stale_s(self) -> float:

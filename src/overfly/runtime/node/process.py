@@ -64,7 +64,7 @@ from overfly.runtime.node.site_folder import check_site, name_site
 from overfly.runtime.node.stand_in import StandInProcess
 from overfly.runtime.node.step_processes import StepProcesses, fork_step_processes
 from overfly.runtime.node.summoner import Summoner
-from overfly.runtime.node.terrestrial import FROM_SHARD, OFFER, SUMMONS
+from overfly.runtime.node.terrestrial import FROM_SHARD, OFFER, SUMMONS, TO_STATION
 from overfly.runtime.overrun import OverrunWatch
 from overfly.runtime.stats import NodeStats, Stat
 from overfly.runtime.supervision import raise_priority
@@ -170,7 +170,7 @@ class NodeProcess:
         host.listeners.append(self._note_loss)
         host.planners = pool = PlannerPool(fork_server, host.log, partial(self._count, Stat.WORKER_CRASHES))
         self._shards = ForkedShards(host, fork_server, partial(self._count, Stat.LAGS))
-        host.shards = summoner = Summoner(host, self._shards)
+        host.shards = summoner = Summoner(host)
         host.network.on_stream |= {SUMMONS: self._shards.answer, FROM_SHARD: summoner.answer}
         await _or_crash(
             host,
@@ -272,6 +272,9 @@ class NodeProcess:
             )
             core.membership.unread = self._inbox.unread
             core.membership.stepped_s = host.clock.stepped_s
+            host.network.on_stream[TO_STATION] = partial(
+                host.shard_streams.answer, core.shard_streams, self._inbox.hear
+            )
             host.network.start(self._inbox.hear)
             addresses, is_cut = (
                 Addresses(self._deployment, "terrestrial"),

@@ -17,15 +17,14 @@ from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, FROZEN_WALL_S
 from overfly.runtime.node.ports import StationProcessHost
 from overfly.runtime.node.shard_messages import Dismiss, Lost, Summons
 from overfly.runtime.node.shard_stream import ShardStream
-from overfly.runtime.node.shards import ForkedShards
 from overfly.runtime.node.terrestrial import SUMMONS, drop_if_unacknowledged, insisting
 
 
 class Summoner:
     """Implements the `ShardProcesses` port."""
 
-    def __init__(self, host: StationProcessHost, own: ForkedShards) -> None:
-        self._host, self._own = host, own
+    def __init__(self, host: StationProcessHost) -> None:
+        self._host = host
         self._summoned: dict[Summons, SummonedShard] = {}
 
     def summon(
@@ -35,10 +34,6 @@ class Summoner:
         shard = self._summoned[summons] = SummonedShard(self._host, summons, hear, lost)
         shard.task.add_done_callback(lambda _: self._summoned.pop(summons, None))
         return shard
-
-    def pass_on(self, seat: Seat, message: Message) -> None:
-        if shard := self._own.running.get(seat):
-            shard.stream.send(message)
 
     async def answer(self, site: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         """Take a shard's call. Each summons is good for one call, so a stream never goes on after a gap."""

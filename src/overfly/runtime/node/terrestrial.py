@@ -8,8 +8,8 @@
   time, and it has only a few connections. The newest always wins, since an older one may be dead.
 - Both ends drop a connection as soon as they find that a fault has cut them apart.
 - A connection may instead become a two-way stream, which is how a site is offered planner workers, reaches its shards,
-  and asks a station how far the job records had got. A host that only plans may call to make its offer, and any host
-  to fetch the contact plan.
+  and asks a station how far the job records had got. So do shards reach the stations. A host that only plans may call
+  to make its offer, and any host to fetch the contact plan.
 """
 
 import asyncio
@@ -42,7 +42,9 @@ TURN_WALL_S = 0.003
 """How long the messages on one of them may keep the loop in one turn. The rest wait in the socket."""
 
 _SERVICE = "terrestrial"
-OFFER, SUMMONS, FROM_SHARD = (codec.encode([purpose]) for purpose in ("planners", "summons", "shard"))
+OFFER, SUMMONS, FROM_SHARD, TO_STATION = (
+    codec.encode([purpose]) for purpose in ("planners", "summons", "shard", "station")
+)
 """The purposes of a control site's streams. A release that lacks one skips it, as a message of an unknown kind."""
 CONTACTS = b"contacts"
 _WITNESS = b"witness"

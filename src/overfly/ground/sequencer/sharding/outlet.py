@@ -1,53 +1,38 @@
-"""Does all that a shard does to the world, other than writing the records: it logs, signs and sends.
-
-So nothing that a shard does takes effect once its epoch is over, wherever it runs.
-"""
+"""Does the deeds that a shard cannot do by itself: see `shard/deeds.py`. It reads no message that it passes on."""
 
 from functools import partial
-from typing import get_args
 
-from overfly.ground.bugs import Bug
 from overfly.ground.sequencer.fence import OrderFence
-from overfly.ground.sequencer.live_jobs import LiveJobs
 from overfly.ground.sequencer.sharding.shards import ShardLink, Shards
 from overfly.ground.stream import messages as said
-from overfly.ground.uplink import Uplinks
 from overfly.model.events.event import PassedOn
 from overfly.model.future import Future
-from overfly.model.ports import Host
+from overfly.model.ports import StationHost
 
 
 class Outlet:
-    def __init__(
-        self, host: Host, shards: Shards, uplinks: Uplinks, fence: OrderFence, jobs: LiveJobs
-    ) -> None:
-        self._host, self._shards, self._uplinks, self._fence, self._jobs = host, shards, uplinks, fence, jobs
-        self._last_fenced = at_once = Future[None]()
-        at_once.resolve(None)
-        for kind in get_args(said.Deed):
-            shards.hear(kind, self._do)
-        shards.hear(said.Fenced, self._put_behind_fence)
-        shards.serve(said.AwaitDeeds, lambda _: self._last_fenced)
-        shards.serve(said.Echo, lambda _: at_once)
+    def __init__(self, host: StationHost, shards: Shards, fence: OrderFence) -> None:
+        self._host, self._shards, self._fence = host, shards, fence
+        shards.serve(said.Log, self._do_at_once)
+        shards.serve(said.Relay, self._do_at_once)
+        shards.serve(said.Fenced, self._put_behind_fence)
 
-    def _put_behind_fence(self, fenced: said.Fenced) -> None:
-        self._last_fenced = Future()
-        self._fence.add(partial(self._do_fenced, self._shards.of(fenced.key), fenced, self._last_fenced))
+    async def _do_at_once(self, deed: said.Deed) -> said.Done:
+        return self._do(deed)
 
-    def _do_fenced(self, owner: ShardLink, fenced: said.Fenced, done: Future[None]) -> None:
+    def _put_behind_fence(self, fenced: said.Fenced) -> Future[said.Done]:
+        done = Future[said.Done]()
+        self._fence.add(partial(self._let_through, self._shards.of(fenced.key), fenced, done))
+        return done
+
+    def _let_through(self, owner: ShardLink, fenced: said.Fenced, done: Future[said.Done]) -> None:
         if owner.is_open:
-            for deed in fenced.deeds:
-                self._do(deed)
-        done.resolve(None)
+            done.resolve(self._do(*fenced.deeds))
 
-    def _do(self, deed: said.Deed) -> None:
-        match deed:
-            case said.Log():
+    def _do(self, *deeds: said.Deed) -> said.Done:
+        for deed in deeds:
+            if isinstance(deed, said.Log):
                 self._host.log(PassedOn(deed.event, deed.fields))
-            case said.Tell():
-                self._uplinks.tell(deed.station, deed.message)
-            case said.Transmit():
-                try:
-                    self._uplinks.send(deed.satellite, deed.telecommand, deed.way)
-                except Exception as error:
-                    self._jobs.log_bug(deed.key, Bug.of(error))  # To the job, that is a lost telecommand.
+            else:
+                self._host.tell(deed.station, deed.encoded)
+        return said.Done(self._host.witness.sealed)

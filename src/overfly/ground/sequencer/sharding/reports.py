@@ -8,11 +8,11 @@ from msgspec.structs import replace
 from overfly.ground.network import messages as msg
 from overfly.ground.records.strays import Strays
 from overfly.ground.sequencer.fence import OrderFence
+from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.live_jobs import LiveJobs
 from overfly.ground.sequencer.sharding.shards import Shards
 from overfly.ground.site_parts import SiteParts
 from overfly.ground.stream import messages as said
-from overfly.ground.term import Term
 from overfly.ground.turns import Lookups
 from overfly.ground.uplink import Uplinks
 from overfly.model.messaging.messages import EndJobs, Report, Telemetry
@@ -22,18 +22,23 @@ class JobReports:
     def __init__(
         self,
         site: SiteParts,
-        term: Term,
+        state: FleetKeeper,
         shards: Shards,
         jobs: LiveJobs,
         uplinks: Uplinks,
         fence: OrderFence,
         is_being_submitted: Callable[[str], bool],
     ) -> None:
-        self._fleet, self._registry, self._term, self._shards = site.fleet, site.registry, term, shards
-        self._jobs, self._uplinks, self._fence = jobs, uplinks, fence
+        self._fleet, self._registry, self._state, self._shards = site.fleet, site.registry, state, shards
+        self._jobs, self._uplinks, self._fence, self._read = jobs, uplinks, fence, site.read
         self._strays = Strays(site.host, site.fleet.sites, site.registry.archive, is_being_submitted)
         self._lookups = Lookups()
-        shards.hear(msg.StationReport, self.station_reported)
+        shards.hear(said.Returned, self._returned)
+
+    def _returned(self, word: said.Returned) -> None:
+        if isinstance(report := self._read(word.station, word.encoded), msg.StationReport):
+            self._state.tell_of_stations()
+            self.station_reported(report)
 
     def station_reported(self, report: msg.StationReport) -> None:
         if self._jobs.is_under_way(report.job):
@@ -67,7 +72,7 @@ class JobReports:
     def _look_up(self, node: str, work: Callable[[], Awaitable[None]]) -> None:
         """Read the records for a node, unless too much is being read for it. It will then report the job again."""
         if node in self._fleet.sites or self._lookups.has_room(node):
-            self._term.spawn(partial(self._lookups.counted, node, work))
+            self._state.term.spawn(partial(self._lookups.counted, node, work))
 
     async def _tell_satellite_if_ended(self, telemetry: Telemetry, jobs: list[str]) -> None:
         """Tell a satellite which of `jobs` have ended, according to the replicated records.

@@ -1,8 +1,8 @@
 """Says which shard owns a key, and keeps a shard running for every key.
 
 A key falls into one of the *key slots* by a hash that never changes. Each slot has one owner, and an *epoch* that
-rises whenever it gets another. A shard can act only through its stream, and the sequencer takes a message only if it is
-of the present term and epoch. So no job has two controllers that can both act, whatever a lost shard believes.
+rises whenever it gets another. A shard can write, log and delete only through its stream, and the sequencer takes a
+message only if it is of the present term and epoch. So no job has two controllers that can both decide anything.
 """
 
 import math

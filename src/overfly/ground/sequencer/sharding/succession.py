@@ -166,5 +166,7 @@ class Succession:
             self._host.log(event(*owner.for_log(), len(jobs)))
         elif account:
             self._host.log(ShardResumed(*owner.for_log(), len(jobs), kept=len(jobs) - len(inherited)))
-        owner.process.send(said.Begin(tuple(key for key in followed if key not in jobs)))
+        owner.process.send(
+            said.Begin(self._host.witness.sealed, tuple(key for key in followed if key not in jobs))
+        )
         owner.open()

@@ -8,6 +8,7 @@ import math
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+from overfly.dtn.signatures import Signer
 from overfly.ground.estimation.incidents import IncidentLog
 from overfly.ground.network import messages as msg
 from overfly.ground.records.writer import FencedWriter
@@ -48,6 +49,7 @@ class FleetWatch:
     _writer: FencedWriter
     _flight: FlightLog
     _uplinks: Uplinks
+    _signer: Signer
     _incidents: IncidentLog
     _learning: Learning
     _hearings: Hearings
@@ -83,7 +85,7 @@ class FleetWatch:
 
     def _read_telemetry(self, body: bytes) -> Telemetry | None:
         """Return a satellite's telemetry, or None unless it is signed, is new and can be true."""
-        if (telemetry := self._uplinks.signer.open_telemetry(body)) is not None:
+        if (telemetry := self._signer.open_telemetry(body)) is not None:
             try:
                 require(not self._state.fleet.has_retired(telemetry.node, self._host.now()), "it has retired")
                 check_telemetry(self._state.fleet, telemetry, self._host.now())
@@ -91,7 +93,7 @@ class FleetWatch:
                 self._host.reject("control_bundle", telemetry.node, str(error))
                 return None
             if self._read.was_read_in_an_earlier_term(telemetry):
-                self._uplinks.signer.count_duplicate()
+                self._signer.count_duplicate()
                 return None
             self._read.note(telemetry)
         return telemetry

@@ -107,9 +107,12 @@ async def main(root: Path, name: str, founding: bool) -> None:
         sides = mmap.mmap(file.fileno(), 0)
     journal = os.open(root / f"{name}.jsonl", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
 
+    def note(event: str, **fields: object) -> None:
+        os.write(journal, f"\n{json.dumps({'t': time.monotonic(), 'event': event, **fields})}\n".encode())
+
     def log(logged: Event) -> None:
         event, fields = logged.line()
-        os.write(journal, f"\n{json.dumps({'t': time.monotonic(), 'event': event, **fields})}\n".encode())
+        note(event, **fields)
 
     def cut(a: str, b: str) -> bool:
         return sides[index[a]] != sides[index[b]]
@@ -128,7 +131,7 @@ async def main(root: Path, name: str, founding: bool) -> None:
             key, sent = f"w/{name}/{os.getpid()}/{count}", time.monotonic()
             put = {key: b"", "last": b"", f"bulk/{name}/{count % 20}": os.urandom(setup.value_bytes)}
             with suppress(Unavailable):
-                log("wrote", key=key, sent=sent, revision=await outcome(records.commit({key: 0}, put)))
+                note("wrote", key=key, sent=sent, revision=await outcome(records.commit({key: 0}, put)))
             await asyncio.sleep(setup.write_gap_s)
 
     async def read() -> None:
@@ -136,7 +139,7 @@ async def main(root: Path, name: str, founding: bool) -> None:
             sent = time.monotonic()
             with suppress(Unavailable):
                 entry = await outcome(records.get("last"))
-                log("read", sent=sent, revision=entry.revision if entry else 0)
+                note("read", sent=sent, revision=entry.revision if entry else 0)
             await asyncio.sleep(0.02)
 
     async def deliver_jobs() -> None:
@@ -154,7 +157,7 @@ async def main(root: Path, name: str, founding: bool) -> None:
                     entry for prefix in ("job/", "w/") for entry in await outcome(records.changed(prefix, 0))
                 ]
                 asked.clear()
-                log("listed", records={e.key: (e.revision, e.value.decode("latin-1")) for e in entries})
+                note("listed", records={e.key: (e.revision, e.value.decode("latin-1")) for e in entries})
 
     await asyncio.gather(
         member.run(),

@@ -1,4 +1,4 @@
-# `make demo` and `make test` need only Python 3.11+ and make. They install into .venv, and an etcd into ~/.cache.
+# `make demo` and `make test` need only Python 3.11+ and make. They install into .venv and ~/.cache/overfly.
 
 PYTHON ?= python3
 BIN := .venv/bin
@@ -21,7 +21,7 @@ pools: $(READY)
 	$(BIN)/python -m tests.pools
 
 # The packages whose tests start no node and play no whole simulation. `make test` has these too.
-QUICK := aio api audit backup cli contacts dtn ground interchange manual model orbits orders planning \
+QUICK := aio api audit backup cli compiling contacts dtn ground interchange manual model orbits orders planning \
 	reports resources runs satellite security weather workloads
 quick: $(READY)
 	$(BIN)/pytest -q -n $(WORKERS) --dist worksteal $(addprefix tests/,$(QUICK)) --ignore tests/dtn/wire/test_hdtn.py

@@ -36,7 +36,8 @@ echo "Installing Overfly and its dependencies into .venv (a minute or so, the fi
 .venv/bin/python -m pip install --quiet --disable-pip-version-check --no-compile \
     --requirement requirements.lock --editable .
 
-echo "Compiling the numeric kernels (under a minute, the first time)"
-# Numba does not notice that a kernel's callee has changed or moved, so what it compiled from older code goes first.
-find src -name '*.nb[ic]' -delete
+# pip would write the .pyc files on one core. A few libraries ship files that are not meant to compile.
+.venv/bin/python -m compileall -qq -j "$(nproc)" -x '/tests?/' src .venv/lib || true
+
+echo "Preparing the numeric kernels (the first time, about 40 s on five cores or more, and two minutes on one)"
 .venv/bin/python -m overfly.runtime.host.kernels

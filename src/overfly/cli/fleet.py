@@ -81,11 +81,13 @@ def simulate(
     as_json: AsJson = False,
 ) -> None:
     """Play a workload in a simulator, which runs the real node code on virtual time."""
+    from overfly.compiling.pool import compile_missing
     from overfly.simulation.run import simulate as drive
     from overfly.workloads.scenario import Scenario
 
     _warn_of_stand_ins(fleet, tell_inputs(fleet).ops)
     _check_products(products, workload)
+    compile_missing(lambda progress: typer.echo(progress, err=True), cores)
     with _to_play(workload, previews=previews) as played:
         scenario = Scenario(fleet, played, faults, out, products, changes)
         play(lambda on_status: drive(scenario, seed, on_status, cores, speed), as_json=as_json)

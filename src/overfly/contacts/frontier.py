@@ -5,8 +5,9 @@ as `heapq`. Of two nodes with equal keys, the lower comes first.
 """
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
+
+from overfly.orbits.kernel import inlined_kernel
 
 Frontier = NDArray[np.int64]
 """A priority queue of nodes. Row 0 is the heap, and row 1 has each node's position in it. The caller tracks the size.
@@ -20,7 +21,7 @@ def new_frontier(nodes: int) -> Frontier:
     return np.empty((2, nodes), np.int64)
 
 
-@njit(cache=True, inline="always")
+@inlined_kernel
 def offer(frontier: Frontier, size: int, node: int, key: int, is_in: bool) -> int:
     """Add `node` to the heap with `key`, or lower its key if `is_in` says that it is there. Return the new size."""
     entry, at = key << _NODE_BITS | node, frontier[1, node] if is_in else size
@@ -34,7 +35,7 @@ def offer(frontier: Frontier, size: int, node: int, key: int, is_in: bool) -> in
     return size if is_in else size + 1
 
 
-@njit(cache=True, inline="always")
+@inlined_kernel
 def take(frontier: Frontier, size: int) -> tuple[int, int]:
     """Remove the node with the lowest key. Return it, and the new size."""
     size -= 1

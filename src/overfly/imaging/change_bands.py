@@ -3,12 +3,12 @@
 from enum import IntEnum
 
 import numpy as np
-from numba import njit
 
 from overfly.imaging.clouds import WATER_INFRARED
 from overfly.imaging.packed import band, clamp, gather, mix, pixel, spread
 from overfly.imaging.raster import Band, Words
 from overfly.imaging.vegetation import CHANGE_THRESHOLD, is_within_noise, vegetation
+from overfly.orbits.kernel import checked_kernel
 
 VEGETATION_CHANGE = "vegetation change"
 DIFFERENCE = Band(VEGETATION_CHANGE, 1 / 128, -1.0)
@@ -35,7 +35,7 @@ class Quality(IntEnum):
     """Noise, or the blur of resampling, may explain the difference."""
 
 
-@njit(cache=True)
+@checked_kernel
 def compare(before: Words, after: Words) -> Words:
     """Return the picture of `change`, with a hole where noise may explain a difference."""
     height, width = after.shape

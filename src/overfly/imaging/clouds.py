@@ -9,7 +9,6 @@ in a raster's counts, of which `raster.FULL_REFLECTANCE` make a reflectance of 1
 """
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from overfly.imaging.camera import Cloudiness, Earth
@@ -17,6 +16,7 @@ from overfly.imaging.clipping import ordered_in_capture
 from overfly.imaging.packed import band
 from overfly.imaging.raster import Raster, Words
 from overfly.imaging.windows import covered_by, part_of
+from overfly.orbits.kernel import checked_kernel
 
 WATER_INFRARED = 42
 """A pixel with no more near infrared than this is water or deep shadow, however blue it is."""
@@ -68,12 +68,12 @@ def without(raster: Raster, cloud: NDArray[np.bool_]) -> Words:
     return clear
 
 
-@njit(cache=True)
+@checked_kernel
 def _haze(word: int) -> int:
     return int(band(word, 2) - (band(word, 0) >> 1))
 
 
-@njit(cache=True)
+@checked_kernel
 def _haze_limit(scene: Words) -> int:
     flat, counts, land = scene.ravel(), np.zeros(384, np.int32), 0
     for i in range(0, len(flat), len(flat) // _SAMPLES | 1):
@@ -88,7 +88,7 @@ def _haze_limit(scene: Words) -> int:
     return MOST_HAZE
 
 
-@njit(cache=True)
+@checked_kernel
 def _find(scene: Words) -> NDArray[np.bool_]:
     flat, limit = scene.ravel(), _haze_limit(scene)
     cloud = np.empty(len(flat), np.bool_)
@@ -100,7 +100,7 @@ def _find(scene: Words) -> NDArray[np.bool_]:
     return cloud.reshape(scene.shape)
 
 
-@njit(cache=True)
+@checked_kernel
 def _erase(scene: Words, cloud: NDArray[np.bool_]) -> Words:
     height, width = scene.shape
     clear = np.empty((height, width), np.uint32)

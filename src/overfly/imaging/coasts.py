@@ -15,11 +15,11 @@ from importlib.resources import files
 
 import google_crc32c
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from overfly.imaging.packed import clamp
 from overfly.imaging.raster import Words
+from overfly.orbits.kernel import checked_kernel
 from overfly.processes.cache import cache_folder
 
 _ROWS, _COLUMNS = 8640, 17280
@@ -80,13 +80,13 @@ def _unpack() -> NDArray[np.uint8]:
     return bits.reshape(_ROWS, -1)
 
 
-@njit(cache=True)
+@checked_kernel
 def _cell(axis: Axis, column: int, row: int, cells: int) -> int:
     """Return a pixel's place along an axis of the mask that has this many `cells`, in 256ths of a cell."""
     return ((axis[0] + column * axis[1] + row * axis[2] >> 16) * _COLUMNS >> 24) + 128 * cells
 
 
-@njit(cache=True)
+@checked_kernel
 def _reach(axis: Axis, height: int, width: int, cells: int) -> tuple[int, int]:
     """Return the range of cells along an axis that an image depends on."""
     a, b = _cell(axis, 0, 0, cells), _cell(axis, width, 0, cells)
@@ -94,21 +94,21 @@ def _reach(axis: Axis, height: int, width: int, cells: int) -> tuple[int, int]:
     return (min(a, b, c, d) >> 8) - 1, (max(a, b, c, d) >> 8) + 2
 
 
-@njit(cache=True)
+@checked_kernel
 def _weights(place: int) -> tuple[int, int, int]:
     """Return the weights of a cell and its two neighbours on a quadratic spline. They add up to 2**17."""
     before, after = (256 - (place & 255)) ** 2, (place & 255) ** 2
     return before, (1 << 17) - before - after, after
 
 
-@njit(cache=True)
+@checked_kernel
 def _spline(bits: int, place: int) -> int:
     """Return the weight of those of three cells in a row whose `bits` are set."""
     before, middle, after = _weights(place)
     return int((before if bits & 1 else 0) + (middle if bits & 2 else 0) + (after if bits & 4 else 0))
 
 
-@njit(cache=True)
+@checked_kernel
 def _around(land: NDArray[np.uint8], x: int, y: int) -> int:
     """Return which of the nine cells around one are land, as bits, from the south-west."""
     bits = 0
@@ -121,7 +121,7 @@ def _around(land: NDArray[np.uint8], x: int, y: int) -> int:
     return int(bits)
 
 
-@njit(cache=True)
+@checked_kernel
 def _draw(out: Words, land: NDArray[np.uint8], lons: Axis, lats: Axis) -> None:
     height, width = out.shape
     (west, east), (south, north) = _reach(lons, height, width, _COLUMNS), _reach(lats, height, width, _ROWS)

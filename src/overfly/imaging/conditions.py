@@ -11,7 +11,6 @@ from functools import cached_property
 from pathlib import Path
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from overfly.imaging.camera import Cloudiness, Earth
@@ -24,6 +23,7 @@ from overfly.imaging.terrain import WIND, axes_of, under_clouds
 from overfly.model.errors import InputError, SceneUnreadable
 from overfly.model.fleets.fleet import FULL_LIGHT_DEG, Fleet
 from overfly.orbits.earth import days_since_j2000, ground_point, sun_elevation_deg
+from overfly.orbits.kernel import checked_kernel
 from overfly.weather.truth import CloudCover, SeededCover, cloud_cover
 
 _NODE_BITS = 36
@@ -123,7 +123,7 @@ def _cloud_over(words: Words, grid: Grid, cover: CloudCover, time_s: float) -> N
     )
 
 
-@njit(cache=True)
+@checked_kernel
 def _draw(
     words: Words, xs: Axis, ys: Axis, nodes: NDArray[np.int64], west: int, south: int, time_s: int
 ) -> None:
@@ -142,7 +142,7 @@ def _draw(
             words[row, column] = gather(clouded) * (words[row, column] != 0)
 
 
-@njit(cache=True)
+@checked_kernel
 def _darken(words: Words, darkness: int) -> None:
     for row in range(words.shape[0]):
         for column in range(words.shape[1]):

@@ -7,10 +7,10 @@ scales and angles at once, so it does not visibly repeat.
 from hashlib import shake_128
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from overfly.imaging.packed import mix, spread
+from overfly.orbits.kernel import checked_kernel, inlined_kernel
 
 SIDE = 256
 HEIGHT, SLOPE, MOISTURE, BILLOW = range(4)
@@ -61,7 +61,7 @@ def levels_of(band: int) -> NDArray[np.int64]:
     return (_TEXTURE >> 8 * band & 255).astype(np.int64) - 128
 
 
-@njit(cache=True, inline="always")
+@inlined_kernel
 def texel(x: int, y: int) -> int:
     """Return the noise texture's four bands at (x, y), packed in one integer, without interpolation.
 
@@ -71,7 +71,7 @@ def texel(x: int, y: int) -> int:
     return lanes
 
 
-@njit(cache=True, inline="always")
+@inlined_kernel
 def sample(x: int, y: int) -> int:
     upper = mix(texel(x, y), texel(x + 256, y), x & 255)
     lower = mix(texel(x, y + 256), texel(x + 256, y + 256), x & 255)
@@ -79,13 +79,13 @@ def sample(x: int, y: int) -> int:
     return lanes
 
 
-@njit(cache=True)
+@checked_kernel
 def level(lanes: int, band: int) -> int:
     """Return one `band`, from -128 to 127, of a noise sample whose four bands are packed in `lanes`."""
     return (lanes >> 32 * (band & 1) + 8 * (band & 2) & 255) - 128
 
 
-@njit(cache=True)
+@checked_kernel
 def scramble(x: int, y: int) -> int:
     """Hash two integers to 32 bits. Only the low 32 bits of each count."""
     bits = ((x & 0xFFFFFFFF) * 0x2C1B3C6D ^ (y & 0xFFFFFFFF) * 0x297A2D39) & 0xFFFFFFFF

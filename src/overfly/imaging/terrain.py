@@ -12,7 +12,6 @@ from collections.abc import Mapping
 from itertools import pairwise
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from overfly.imaging.camera import Cloudiness
@@ -21,6 +20,7 @@ from overfly.imaging.grid import Grid
 from overfly.imaging.noise import BILLOW, HEIGHT, MOISTURE, SLOPE, level, sample, scramble, texel
 from overfly.imaging.packed import clamp, gather, in_vectors, mix, spread
 from overfly.imaging.raster import Words, blank
+from overfly.orbits.kernel import checked_kernel, inlined_kernel
 
 CROP_LOG2_S = 23
 """A field keeps its crop for 2**23 s, or 97 days. Each field has its own calendar."""
@@ -146,7 +146,7 @@ def _ramp(stops: Mapping[int, tuple[int, ...]]) -> list[tuple[int, ...]]:
 _PALETTE = _palette()
 
 
-@njit(cache=True)
+@checked_kernel
 def _draw(out: Words, xs: Axis, ys: Axis, time_s: int, cloudy: bool, is_fine: bool) -> None:
     """Render the terrain into `out`, which holds what `draw_land` put there."""
     width = in_vectors(out.shape[1])
@@ -169,13 +169,13 @@ def _draw(out: Words, xs: Axis, ys: Axis, time_s: int, cloudy: bool, is_fine: bo
             out[row, i] = line[i]
 
 
-@njit(cache=True, inline="always")
+@inlined_kernel
 def _place(xs: Axis, ys: Axis, column: int, row: int) -> tuple[int, int]:
     x = xs[0] + column * xs[1] + row * xs[2] >> 16
     return x, (ys[0] + column * ys[1] + row * ys[2]) * 5 >> 18  # true to shape at 37 degrees
 
 
-@njit(cache=True, inline="always")
+@inlined_kernel
 def _ground(land: int, place: tuple[int, int], time_s: int, is_fine: bool) -> tuple[int, int]:
     """Return the colour of the ground, and how cloudy its region is."""
     x, y = place
@@ -206,7 +206,7 @@ def _ground(land: int, place: tuple[int, int], time_s: int, is_fine: bool) -> tu
     return gather(colour), (level(region, BILLOW) >> 1) - 52
 
 
-@njit(cache=True, inline="always")
+@inlined_kernel
 def _furrows(along: int, across: int, field: int) -> int:
     """Return the shade of a place in a field, which hedges divide into plots that are each ploughed their own way."""
     long, wide = 17 - (field & 1), 16 + (field & 1)
@@ -216,7 +216,7 @@ def _furrows(along: int, across: int, field: int) -> int:
     return int((plot >> 8 & 31) - 20 + furrow + 56 * is_hedge * (plot & 6 != 0))
 
 
-@njit(cache=True, inline="always")
+@inlined_kernel
 def under_clouds(ground: int, cover: int, x: int, y: int) -> int:
     """Draw cloud and its shadow over a pixel. There is cloud where `cover` lifts the texture above 0."""
     u, v = 2 * x + y >> 8, x - 2 * y >> 8

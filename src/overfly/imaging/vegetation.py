@@ -4,11 +4,11 @@ from itertools import product
 from typing import Any
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from overfly.imaging.packed import band
 from overfly.imaging.raster import Words, as_pixels
+from overfly.orbits.kernel import checked_kernel
 
 CHANGE_THRESHOLD = 32
 """The least change of the vegetation index that is marked, in 256ths."""
@@ -20,20 +20,20 @@ _BLOCK = 512
 """Blurring takes much memory, so it goes over about so many rows and columns at a time."""
 
 
-@njit(cache=True)
+@checked_kernel
 def vegetation(word: int) -> int:
     """Return the NDVI in 256ths, with water counted as bare ground. It is a ratio, so shadows do not affect it."""
     red, infrared = band(word, 0), band(word, 3)
     return int(256 * max(infrared - red, 0) // max(infrared + red, 1))
 
 
-@njit(cache=True)
+@checked_kernel
 def is_within_noise(one: int, other: int) -> bool:
     """Return whether two pixels could have the same `vegetation`, if each count may be off by `_NOISE`."""
     return _at_most(one, 1) >= _at_most(other, -1) and _at_most(other, 1) >= _at_most(one, -1)
 
 
-@njit(cache=True)
+@checked_kernel
 def _at_most(word: int, way: int) -> int:
     """Return the highest `vegetation` that noise could hide in a pixel, or with a `way` of -1 the lowest."""
     red, infrared = max(band(word, 0) - way * _NOISE, 0), max(band(word, 3) + way * _NOISE, 0)

@@ -4,12 +4,12 @@ import math
 from collections.abc import Iterator
 
 import numpy as np
-from numba import njit
 
 from overfly.imaging.grid import Bounds, Grid
 from overfly.imaging.packed import clamp, gather, in_vectors, mix, spread
 from overfly.imaging.raster import Raster, Words, blank
 from overfly.imaging.rims import Borrowed, paint_rim
+from overfly.orbits.kernel import checked_kernel
 
 _ONE = 1 << 24
 """The length of one source pixel, in the fixed-point coordinates that `_warp` uses."""
@@ -86,7 +86,7 @@ def _paint_window(canvas: Words, grid: Grid, source: Raster, turn_deg: float, wi
     _warp(canvas, source.words, window, first, across, down)
 
 
-@njit(cache=True)
+@checked_kernel
 def _warp(canvas: Words, source: Words, window: Window, first: _Step, across: _Step, down: _Step) -> None:
     """Resample `source` bilinearly into the rectangle `window` of `canvas`.
 

@@ -29,7 +29,7 @@ def ground_point(lat: float, lon: float) -> GroundPoint:
     return GroundPoint(np.array(surface_km(lat, lon)), np.array((x, y, z)))
 
 
-@register_jitable
+@register_jitable  # type: ignore[untyped-decorator]
 def surface_km(lat: float, lon: float) -> tuple[float, float, float]:
     """Return the position of a point on the ground. Compiled code may call this too."""
     phi, lam = math.radians(lat), math.radians(lon)

@@ -1,11 +1,12 @@
-"""Compiles a function with numba, keeping the machine code on disk and the signature for mypy."""
+"""Marks a function as a kernel, which numba compiles. Its signature is kept for mypy."""
 
 from collections.abc import Callable
 from typing import TypeVar, cast
 
-import numba
 import numpy as np
 from numpy.typing import NDArray
+
+from overfly.compiling.dispatcher import Kernel
 
 Floats = NDArray[np.float64]
 Ints = NDArray[np.int32]
@@ -14,4 +15,15 @@ F = TypeVar("F", bound=Callable[..., object])
 
 
 def kernel(function: F) -> F:
-    return cast(F, numba.njit(cache=True, error_model="numpy")(function))
+    """Compile a function that divides by zero as NumPy does, without an error."""
+    return cast(F, Kernel(function, error_model="numpy"))
+
+
+def checked_kernel(function: F) -> F:
+    """Compile a function that raises `ZeroDivisionError`, as Python does."""
+    return cast(F, Kernel(function, error_model="python"))
+
+
+def inlined_kernel(function: F) -> F:
+    """Compile a function as a part of each kernel that calls it."""
+    return cast(F, Kernel(function, error_model="python", inline="always"))

@@ -10,13 +10,12 @@ from contextlib import contextmanager
 from typing import NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from overfly.contacts.energy import HOUR_S, REFILL_BINS, StandingDrain, Watts, limits_of
 from overfly.contacts.plan import ContactPlan
 from overfly.model.fleets.fleet import Fleet
-from overfly.orbits.kernel import Floats
+from overfly.orbits.kernel import Floats, checked_kernel
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import CAMERA, PROCESSOR, TRANSMITTER
 from overfly.resources.ledger import Ledger
@@ -161,7 +160,7 @@ class Batteries:
                 self._chunks[chunk % _CHUNKS] = wanted
 
 
-@njit(cache=True)
+@checked_kernel
 def _seconds(bits: np.uint64) -> int:
     """Return how many bits are set. The compiler makes one instruction of this."""
     count = 0
@@ -170,7 +169,7 @@ def _seconds(bits: np.uint64) -> int:
     return count
 
 
-@njit(cache=True)
+@checked_kernel
 def _drain_wh(books: _Books, busy: NDArray[np.uint64], satellite: int, at: int) -> float:
     drain_wh = float(books.standing_wh[at % _RING, satellite])
     for i in range(3):
@@ -184,7 +183,7 @@ def _drain_wh(books: _Books, busy: NDArray[np.uint64], satellite: int, at: int) 
     return drain_wh
 
 
-@njit(cache=True)
+@checked_kernel
 def _drains_wh(books: _Books, busy: NDArray[np.uint64], at: int) -> Floats:
     drains_wh = np.empty(len(books.limit_wh))
     for satellite in range(len(drains_wh)):
@@ -192,7 +191,7 @@ def _drains_wh(books: _Books, busy: NDArray[np.uint64], at: int) -> Floats:
     return drains_wh
 
 
-@njit(cache=True)
+@checked_kernel
 def _depth_wh(
     books: _Books, busy: NDArray[np.uint64], satellite: int, known: int, known_wh: float, first: int
 ) -> float:
@@ -209,7 +208,7 @@ def _depth_wh(
     return max(depth_wh, since_wh + known_wh)
 
 
-@njit(cache=True)
+@checked_kernel
 def _fails_s(
     books: _Books,
     busy: NDArray[np.uint64],

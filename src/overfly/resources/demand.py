@@ -7,11 +7,11 @@ replicas agree whatever the order of the jobs. A new leader starts from the jobs
 import math
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.jobs.plan import Demand
+from overfly.orbits.kernel import checked_kernel, inlined_kernel
 
 CELL_DEG = 1.5
 ROWS, COLUMNS = int(180 / CELL_DEG), int(360 / CELL_DEG)
@@ -74,12 +74,12 @@ class DemandMap:
         return np.asarray(np.exp2(np.minimum(self._starts_s + _PERIOD_S - now_s, 0) / self._half_life_s))
 
 
-@njit(cache=True, inline="always")
+@inlined_kernel
 def cell_of(lat: float, lon: float) -> int:
     return min(int((lat + 90) / CELL_DEG), ROWS - 1) * COLUMNS + int((lon + 180) / CELL_DEG) % COLUMNS
 
 
-@njit(cache=True)
+@checked_kernel
 def add_around(cells: NDArray[np.float32], lat: float, lon: float, radius_deg: float, amount: int) -> None:
     """Add `amount` to each of `cells` whose centre is within `radius_deg` of a point."""
     y, x, radius = (lat + 90) / CELL_DEG - 0.5, (lon + 180) / CELL_DEG - 0.5, radius_deg / CELL_DEG

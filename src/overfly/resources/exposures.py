@@ -12,10 +12,9 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
-from numba import njit
 
 from overfly.model.jobs.plan import Point, Reservations
-from overfly.orbits.kernel import Floats
+from overfly.orbits.kernel import Floats, checked_kernel
 from overfly.resources import timelines as tl
 from overfly.resources.timelines import Rows
 
@@ -32,7 +31,7 @@ def flags_for(aim: Point) -> int:
     return (row * _LON_STEPS + int((aim[1] + 180) / 360 * _LON_STEPS) % _LON_STEPS) << _FLAG_BITS
 
 
-@njit(cache=True)
+@checked_kernel
 def rounded_aim(flags: int) -> Point:
     row, column = divmod(flags >> _FLAG_BITS, _LON_STEPS)
     return (row + 0.5) * 180 / _LAT_STEPS - 90, (column + 0.5) * 360 / _LON_STEPS - 180

@@ -11,9 +11,9 @@ from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
-from numba import njit
 
 from overfly.model.fleets.fleet import Capabilities, Fleet
+from overfly.orbits.kernel import inlined_kernel
 from overfly.resources.timelines import FULL
 
 
@@ -110,7 +110,7 @@ class Resources:
             self.parts_per_mb = usual
 
 
-@njit(cache=True, inline="always")
+@inlined_kernel
 def parts_of(size_mb: float, parts_per_mb: float) -> int:
     """Return the share of a node's storage that `size_mb` takes, in parts of `FULL` and rounded up."""
     return max(1, math.ceil(min(size_mb * parts_per_mb, 2 * FULL)))

@@ -12,11 +12,11 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
-from numba import njit
 from numba.cpython.unsafe.numbers import leading_zeros
 from numpy.typing import NDArray
 
 from overfly.contacts import energy
+from overfly.orbits.kernel import checked_kernel, inlined_kernel
 
 Ints = NDArray[np.int64]
 Rows = NDArray[np.int32]
@@ -104,20 +104,20 @@ class Timelines(NamedTuple):
     """How much of each shared resource trial reservations must leave free, in parts of `FULL`."""
 
 
-@njit(cache=True, inline="always")
+@inlined_kernel
 def cell(at: int, bins: int) -> int:
     """Return where time bin `at` is kept in a ring buffer of this many `bins`."""
     return at & (bins - 1)
 
 
-@njit(cache=True, inline="always")
+@inlined_kernel
 def _bits(word: int, start_s: int, end_s: int) -> np.uint64:
     """Return a bit mask of the seconds in time bin `word` that lie between `start_s` and `end_s`."""
     low, high = max(start_s - word * BIN_S, 0), min(end_s - word * BIN_S, BIN_S)
     return (~np.uint64(0) >> np.uint64(BIN_S - high + low)) << np.uint64(low)
 
 
-@njit(cache=True)
+@checked_kernel
 def first_gap(busy: NDArray[np.uint64], resource: int, from_s: int, length_s: int, limit_s: int) -> int:
     """Return the earliest start from `from_s` at which `resource` is free for `length_s`, ending by `limit_s`.
 
@@ -128,14 +128,14 @@ def first_gap(busy: NDArray[np.uint64], resource: int, from_s: int, length_s: in
         for word in range((end_s - 1) // BIN_S, from_s // BIN_S - 1, -1):
             taken = busy[cell(word, len(busy)), resource] & _bits(word, from_s, end_s)
             if taken:
-                from_s = (word + 1) * BIN_S - int(np.int64(leading_zeros(taken)))  # type: ignore[call-arg]
+                from_s = (word + 1) * BIN_S - int(np.int64(leading_zeros(taken)))
                 break
         else:
             return from_s
     return NEVER
 
 
-@njit(cache=True)
+@checked_kernel
 def first_gap_among(
     busy: NDArray[np.uint64], first: int, count: int, from_s: int, length_s: int, limit_s: int
 ) -> tuple[int, int]:
@@ -148,13 +148,13 @@ def first_gap_among(
     return found, best_s
 
 
-@njit(cache=True, inline="always")
+@inlined_kernel
 def _within(first_bin: int, bins: int, start_s: int, end_s: int) -> tuple[int, int]:
     """Return the first time bin of a span that is in the window, and the one after the last."""
     return max(start_s // BIN_S, first_bin), min((end_s - 1) // BIN_S + 1, first_bin + bins)
 
 
-@njit(cache=True, inline="always")
+@inlined_kernel
 def _cells(first_bin: int, bins: int, start_s: int, end_s: int) -> tuple[int, int, int]:
     """Return the cells of a span: the first, the one after its last, and how many more follow from cell 0."""
     low, high = _within(first_bin, bins, start_s, end_s)
@@ -163,7 +163,7 @@ def _cells(first_bin: int, bins: int, start_s: int, end_s: int) -> tuple[int, in
     return first, max(first, min(end, bins)), max(end - bins, 0)
 
 
-@njit(cache=True)
+@checked_kernel
 def has_room(
     level: NDArray[np.int32], first_bin: int, resource: int, start_s: int, end_s: int, parts: int
 ) -> bool:
@@ -178,7 +178,7 @@ def has_room(
     return bool(most + parts <= FULL)
 
 
-@njit(cache=True)
+@checked_kernel
 def apply(timelines: Timelines, rows: Rows, sign: int) -> None:
     """Add the reservations if `sign` is 1, and remove them if it is -1."""
     busy, level, first_bin, bins = timelines.busy, timelines.level, timelines.first_bin, len(timelines.busy)
@@ -196,7 +196,7 @@ def apply(timelines: Timelines, rows: Rows, sign: int) -> None:
                 busy[cell(word, bins), resource] ^= _bits(word, start_s, end_s)
 
 
-@njit(cache=True)
+@checked_kernel
 def try_reserve(
     timelines: Timelines,
     resource: int,
@@ -225,7 +225,7 @@ def try_reserve(
     return True
 
 
-@njit(cache=True)
+@checked_kernel
 def try_reserve_all(timelines: Timelines, rows: Rows) -> bool:
     """Make a trial reservation for each of `rows` in order, and return whether all of them fit.
 
@@ -237,7 +237,7 @@ def try_reserve_all(timelines: Timelines, rows: Rows) -> bool:
     return True
 
 
-@njit(cache=True)
+@checked_kernel
 def reserve_first_gap(
     timelines: Timelines, resource: int, from_s: int, length_s: int, limit_s: int, purpose: int, step: int
 ) -> int:
@@ -253,7 +253,7 @@ def reserve_first_gap(
     return start_s
 
 
-@njit(cache=True)
+@checked_kernel
 def undo(timelines: Timelines, mark: int) -> None:
     """Remove the trial reservations that were made since the undo log had `mark` rows."""
     apply(timelines, timelines.log[mark : timelines.log_length[0]], -1)

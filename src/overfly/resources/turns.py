@@ -12,14 +12,13 @@ import math
 from typing import NamedTuple
 
 import numpy as np
-from numba import njit
 
 from overfly.model.fleets.fleet import Camera, Fleet
 from overfly.model.jobs.job import Step
 from overfly.model.messaging.messages import ON_TIME_S
 from overfly.orbits.earth import surface_km
 from overfly.orbits.ephemeris import interpolate
-from overfly.orbits.kernel import Floats
+from overfly.orbits.kernel import Floats, checked_kernel
 from overfly.orbits.sky import Sky
 from overfly.orbits.slew import Vector, angle_deg, line_of_sight
 from overfly.resources import timelines as tl
@@ -126,20 +125,20 @@ class Turns:
         return _Mount(int(satellite), self._camera(satellite), *figures, first_s, km)  # type: ignore[call-arg,arg-type]
 
 
-@njit(cache=True)
+@checked_kernel
 def _look(mount: _Mount, flags: int, time_s: float) -> Vector:
     """Return the line of sight at `time_s` to the target in `flags`."""
     target_km = surface_km(*rounded_aim(flags))
     return line_of_sight(interpolate(mount.km, mount.satellite, time_s - mount.first_s), target_km, time_s)
 
 
-@njit(cache=True)
+@checked_kernel
 def _turn_deg(mount: _Mount, first: int, first_s: int, second: int, second_s: int, doubt_km: float) -> float:
     """Return the angle between captures of two targets that start at these times."""
     return angle_deg(_look(mount, first, first_s + mount.capture_s), _look(mount, second, second_s), doubt_km)
 
 
-@njit(cache=True)
+@checked_kernel
 def _short_s(mount: _Mount, first: int, first_s: int, second: int, second_s: int) -> float:
     """Return how much time is lacking to turn between captures of two targets that start at these times.
 
@@ -153,7 +152,7 @@ def _short_s(mount: _Mount, first: int, first_s: int, second: int, second_s: int
     return short_s
 
 
-@njit(cache=True)
+@checked_kernel
 def _clear_s(mount: _Mount, flags: int, start_s: int, other: int, other_s: int) -> int:
     """Return `start_s` if a capture can start then beside the other, and else the next start that is worth trying."""
     if start_s < other_s:
@@ -163,7 +162,7 @@ def _clear_s(mount: _Mount, flags: int, start_s: int, other: int, other_s: int) 
     return start_s if short_s <= 0 else start_s + max(1, int(short_s / 2))
 
 
-@njit(cache=True)
+@checked_kernel
 def _near(mount: _Mount, rows: Rows, from_s: int, until_s: int) -> Rows:
     """Return the captures in `rows` that are this camera's, and within its longest turn of the span."""
     longest_s = mount.settle_s + 180 / mount.deg_per_s + _GUARD_S
@@ -176,7 +175,7 @@ def _near(mount: _Mount, rows: Rows, from_s: int, until_s: int) -> Rows:
     return rows[found[:count]]
 
 
-@njit(cache=True)
+@checked_kernel
 def _first_start_s(
     mount: _Mount,
     busy: np.ndarray,

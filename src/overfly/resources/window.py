@@ -13,11 +13,11 @@ from collections.abc import Collection, Iterable
 from typing import Any, NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import DTypeLike, NDArray
 
 from overfly.contacts.energy import REFILL_BINS
 from overfly.model.jobs.job_format import MAX_NOT_BEFORE_S
+from overfly.orbits.kernel import checked_kernel
 from overfly.resources import timelines as tl
 from overfly.resources.timelines import BIN_S, BINS, Ints, Rows
 
@@ -62,7 +62,7 @@ class Span(NamedTuple):
 FIRST_WINDOW = Span(0, BINS)
 
 
-@njit(cache=True)
+@checked_kernel
 def _extent_s(rows: Rows) -> tuple[int, int]:
     return rows[:, tl.START].min(), np.where(rows[:, tl.PARTS] == 0, rows[:, tl.END], rows[:, tl.START]).max()
 

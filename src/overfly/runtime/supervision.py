@@ -33,6 +33,12 @@ class Exited(Message, frozen=True):
     code: int
 
 
+class Compiling(Message, frozen=True):
+    """Tells the operator how far the fork server has come with compiling the kernels."""
+
+    progress: str
+
+
 def signal_group(leader: int, number: signal.Signals) -> None:
     with contextlib.suppress(ProcessLookupError):
         os.killpg(leader, number)

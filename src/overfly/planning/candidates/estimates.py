@@ -8,9 +8,9 @@ for links, so they only choose which aggregators to try, and which opportunities
 from typing import NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
+from overfly.orbits.kernel import checked_kernel
 from overfly.planning.candidates.opportunities import BLOCK_BATCHES, Load, all_blocks, can_store, finish
 from overfly.planning.problem.objective import Objective, latency_cost
 from overfly.planning.problem.prices import Prices
@@ -43,7 +43,7 @@ class Quotas(NamedTuple):
     """For each such number, how many of its opportunities can be used."""
 
 
-@njit(cache=True)
+@checked_kernel
 def spread(
     net: Network,
     timelines: Timelines,
@@ -70,7 +70,7 @@ def spread(
         cost[node] += objective.link * air_s + paid
 
 
-@njit(cache=True)
+@checked_kernel
 def spread_all(
     net: Network,
     timelines: Timelines,
@@ -119,7 +119,7 @@ def spread_all(
                 limit_s = min(limit_s, soonest_s[node, wanted - 1] + slack_s)
 
 
-@njit(cache=True)
+@checked_kernel
 def choose(
     arrivals: Arrivals, quotas: Quotas, objective: Objective, from_s: Ints, rest_s: int
 ) -> tuple[Ints, Floats]:
@@ -161,7 +161,7 @@ def choose(
     return gathered_s, paid
 
 
-@njit(cache=True)
+@checked_kernel
 def _sort_by_arrival(times_s: NDArray[np.int32], order: Ints) -> int:
     """Fill `order` with the indexes of `times_s` in order of time, leaving out NEVER, and return their count.
 
@@ -179,7 +179,7 @@ def _sort_by_arrival(times_s: NDArray[np.int32], order: Ints) -> int:
     return count
 
 
-@njit(cache=True)
+@checked_kernel
 def estimate_merge(
     net: Network,
     timelines: Timelines,
@@ -214,7 +214,7 @@ def estimate_merge(
     return done_s, scores
 
 
-@njit(cache=True)
+@checked_kernel
 def estimate_downlinks(
     net: Network,
     timelines: Timelines,

@@ -9,9 +9,9 @@ import math
 from typing import NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
+from overfly.orbits.kernel import checked_kernel, inlined_kernel
 from overfly.planning.candidates.overflights import Overflights
 from overfly.planning.problem.objective import Objective
 from overfly.planning.problem.prices import Prices, priced_s
@@ -39,7 +39,7 @@ class Load(NamedTuple):
     """The storage that they need there."""
 
 
-@njit(cache=True)
+@checked_kernel
 def finish(
     net: Network,
     timelines: Timelines,
@@ -71,7 +71,7 @@ def finish(
     return ready_s, objective.processor * priced
 
 
-@njit(cache=True, inline="always")
+@inlined_kernel
 def can_store(
     net: Network, timelines: Timelines, node: int, size_mb: float, from_s: int, until_s: int
 ) -> bool:
@@ -81,7 +81,7 @@ def can_store(
     return has_room(timelines.level, timelines.first_bin, net.resources[STORE, node], from_s, until_s, needs)
 
 
-@njit(cache=True, inline="always")
+@inlined_kernel
 def all_blocks(tree: Ints, node: int, blocks: float) -> tuple[int, int, float]:
     """Return when `blocks` equal blocks of data would all have reached `node`, and their total link time.
 
@@ -92,7 +92,7 @@ def all_blocks(tree: Ints, node: int, blocks: float) -> tuple[int, int, float]:
     return arrival_s, int(blocks * tree[node, AIRTIME]), blocks * tree[node, PAID]
 
 
-@njit(cache=True)
+@checked_kernel
 def find_on_board(
     net: Network,
     timelines: Timelines,
@@ -138,7 +138,7 @@ def find_on_board(
     return found[np.argsort(found[:count, READY], kind="mergesort")]
 
 
-@njit(cache=True)
+@checked_kernel
 def find_offloads(
     net: Network,
     timelines: Timelines,

@@ -11,11 +11,10 @@ from collections.abc import Collection
 from typing import NamedTuple
 
 import numpy as np
-from numba import njit
 
 from overfly.model.jobs.plan import Point
 from overfly.orbits.earth import surface_km
-from overfly.orbits.kernel import Floats
+from overfly.orbits.kernel import Floats, checked_kernel
 from overfly.planning.candidates.opportunities import Load, can_store, finish
 from overfly.planning.candidates.overflights import Overflights, Scene
 from overfly.planning.problem.objective import Objective
@@ -79,7 +78,7 @@ def all_ready_s(own_s: list[int], rides: list[Ride], count: int) -> int:
     return times_s[count - 1] if 0 < count <= len(times_s) else NEVER
 
 
-@njit(cache=True)
+@checked_kernel
 def _rides(
     net: Network,
     timelines: Timelines,
@@ -123,7 +122,7 @@ def _rides(
     return found
 
 
-@njit(cache=True)
+@checked_kernel
 def _apart_km(lat: float, lon: float, other_lat: float, other_lon: float) -> float:
     (a, b, c), (x, y, z) = surface_km(lat, lon), surface_km(other_lat, other_lon)
     return float(((a - x) ** 2 + (b - y) ** 2 + (c - z) ** 2) ** 0.5)

@@ -12,8 +12,8 @@ import math
 from typing import NamedTuple
 
 import numpy as np
-from numba import njit
 
+from overfly.orbits.kernel import checked_kernel
 from overfly.planning.problem.problem import Problem
 
 _FLAT_AT = 0.5
@@ -59,14 +59,14 @@ def objective_for(problem: Problem, *, in_haste: bool) -> Objective:
     )
 
 
-@njit(cache=True)
+@checked_kernel
 def marginal_cost(objective: Objective, delivery_s: float) -> float:
     """Return the cost of delivering one second later than `delivery_s`."""
     doublings = min((delivery_s - objective.typical_s) / objective.doubling_s, 64)
     return float(min(max(2**doublings, objective.least), objective.most))
 
 
-@njit(cache=True)
+@checked_kernel
 def latency_cost(objective: Objective, delivery_s: float) -> float:
     """Return the cost of delivering at `delivery_s`, apart from a constant. It is the integral of `marginal_cost`."""
     rate = marginal_cost(objective, delivery_s)

@@ -15,11 +15,11 @@ Prices follow from the ledger and the orbits alone, so all replicas agree on the
 from typing import NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from overfly.model.policy import CostPolicy, PricePolicy
 from overfly.orbits.ephemeris import KNOT_S
+from overfly.orbits.kernel import checked_kernel, inlined_kernel
 from overfly.orbits.lru import LruCache
 from overfly.orbits.sky import Sky
 from overfly.planning.problem.backlog import Backlog
@@ -115,7 +115,7 @@ class PriceForecaster:
         return _tracks(np.nan_to_num(lat, nan=90), np.nan_to_num(lon), self._ledger.demand.swath_deg)
 
 
-@njit(cache=True, inline="always")
+@inlined_kernel
 def priced_s(prices: Prices, satellite: int, start_s: int, end_s: int) -> float:
     """Return the satellite's processor time from `start_s` to `end_s`, multiplied by its price at the midpoint."""
     middle = (start_s + end_s) // 2 // BIN_S - prices.first_bin
@@ -125,7 +125,7 @@ def priced_s(prices: Prices, satellite: int, start_s: int, end_s: int) -> float:
     return float(prices.load[satellite, at]) * (end_s - start_s)
 
 
-@njit(cache=True)
+@checked_kernel
 def _forecast_load(prices: Prices, satellite: int, last: int) -> None:
     """Compute the satellite's load up to time bin `last`, as a moving average of its share of the demand below it."""
     load, (cell, sharers), fading = prices.load[satellite], prices.tracks, BIN_S / prices.backlog_s
@@ -136,7 +136,7 @@ def _forecast_load(prices: Prices, satellite: int, last: int) -> None:
     prices.known[satellite] = last + 1
 
 
-@njit(cache=True)
+@checked_kernel
 def _tracks(lat: NDArray[np.float64], lon: NDArray[np.float64], swath_deg: float) -> Tracks:
     """Return one chunk of tracks, from positions that run from `_BEFORE_BINS` before it to `_AFTER_BINS` after it."""
     window, satellites = _BEFORE_BINS + _AFTER_BINS, lat.shape[1]

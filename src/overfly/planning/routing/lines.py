@@ -10,8 +10,7 @@ lost products need the lines, most of each period is kept from all new jobs in t
 
 import math
 
-from numba import njit
-
+from overfly.orbits.kernel import checked_kernel, inlined_kernel
 from overfly.planning.problem.stations import Stations
 from overfly.planning.routing.network import Network
 from overfly.resources import timelines as tl
@@ -22,19 +21,19 @@ LINE = NEVER
 """What stands in place of a row of the contact table, for a hop over a line."""
 
 
-@njit(cache=True, inline="always")
+@inlined_kernel
 def line_time_s(net: Network, size_mb: float) -> int:
     return max(1, math.ceil(size_mb / net.stations.lane_mb_per_s))
 
 
-@njit(cache=True, inline="always")
+@inlined_kernel
 def _first_open_s(stations: Stations, from_s: int, length_s: int) -> int:
     """Return the earliest start from `from_s` of a slot that stays clear of the time which is kept from this plan."""
     left_s = stations.period_s - from_s % stations.period_s
     return from_s + left_s if stations.kept_s and left_s < length_s + stations.kept_s else from_s
 
 
-@njit(cache=True)
+@checked_kernel
 def first_line_slot(
     net: Network, timelines: Timelines, sender: int, receiver: int, from_s: int, length_s: int, limit_s: int
 ) -> int:
@@ -50,7 +49,7 @@ def first_line_slot(
     return from_s
 
 
-@njit(cache=True)
+@checked_kernel
 def reserve_line(
     net: Network, timelines: Timelines, step: int, sender: int, receiver: int, start_s: int, end_s: int
 ) -> bool:

@@ -4,11 +4,11 @@ import math
 from typing import NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from overfly.contacts.frontier import Frontier, new_frontier
 from overfly.contacts.plan import ContactTable
+from overfly.orbits.kernel import inlined_kernel
 from overfly.planning.problem.problem import Problem
 from overfly.planning.problem.stations import Stations, station_prices
 from overfly.resources.timelines import NEVER, Ints
@@ -116,12 +116,12 @@ def network_for(problem: Problem, start_s: int, end_s: int) -> Network:
     )
 
 
-@njit(cache=True, inline="always")
+@inlined_kernel
 def airtime_s(size_mb: float, mbps: float, mb_per_mbit: float) -> int:
     return max(1, math.ceil(size_mb / (mbps * mb_per_mbit)))
 
 
-@njit(cache=True, inline="always")
+@inlined_kernel
 def last_end_s(close_s: int, since_s: int, stretch: float) -> int:
     """Return the latest end of a slot that is over by `close_s` even if its wait from `since_s` is `stretch` longer."""
     return close_s - int(max(0, close_s - since_s) * stretch / (1 + stretch))

@@ -16,11 +16,11 @@ for half as long as the batch is early enough anyway, because its reader would s
 from typing import NamedTuple
 
 import numpy as np
-from numba import njit
 from numpy.typing import NDArray
 
 from overfly.contacts.frontier import Frontier, offer, take
 from overfly.contacts.table import first_row_from
+from overfly.orbits.kernel import checked_kernel, inlined_kernel
 from overfly.planning.problem.stations import BOOKING, PASSING, RECEIVING, SENDING
 from overfly.planning.routing.booking import first_booking
 from overfly.planning.routing.lines import LINE, first_line_slot, line_time_s
@@ -61,13 +61,13 @@ class _Batch(NamedTuple):
     """Whether a route ends at such a station. If not, the search goes on to all of them."""
 
 
-@njit(cache=True, inline="always")
+@inlined_kernel
 def lateness(time_s: int, enough_s: int) -> int:
     """Return `time_s` as the search counts it. Up to `enough_s`, only half of a gain in time counts."""
     return (time_s + max(time_s, enough_s)) >> 1
 
 
-@njit(cache=True, inline="always")
+@inlined_kernel
 def _extend(
     tree: Ints,
     node: int,
@@ -87,7 +87,7 @@ def _extend(
     tree[peer, PAID] = tree[node, PAID] + int(price)
 
 
-@njit(cache=True, inline="always")
+@inlined_kernel
 def _enter(
     tree: Ints, reached: Ints, frontier: Frontier, size: int, peer: int, key: int, is_goal: bool
 ) -> int:
@@ -99,7 +99,7 @@ def _enter(
     return size if is_goal else offer(frontier, size, peer, key, not is_new)
 
 
-@njit(cache=True)
+@checked_kernel
 def _ends_on_ground(net: Network, goal: int) -> NDArray[np.bool_]:
     """Return `_Batch.wanted` for a search for `goal`."""
     stations, ground = net.stations, len(net.usable)
@@ -115,12 +115,12 @@ def _ends_on_ground(net: Network, goal: int) -> NDArray[np.bool_]:
     return wanted
 
 
-@njit(cache=True, inline="always")
+@inlined_kernel
 def _is_source(tree: Ints, node: int) -> bool:
     return bool(tree[node, KEY] != NEVER and tree[node, CONTACT] < 0)
 
 
-@njit(cache=True)
+@checked_kernel
 def _worst_key(tree: Ints, wanted: NDArray[np.bool_], first: int) -> int:
     """Return the highest key of the `wanted` nodes from number `first` on. It is NEVER until all have been reached."""
     worst = 0
@@ -129,7 +129,7 @@ def _worst_key(tree: Ints, wanted: NDArray[np.bool_], first: int) -> int:
     return worst
 
 
-@njit(cache=True)
+@checked_kernel
 def _cross_lines(
     net: Network,
     timelines: Timelines,
@@ -161,7 +161,7 @@ def _cross_lines(
     return size, found
 
 
-@njit(cache=True)
+@checked_kernel
 def _book_pass(
     net: Network,
     timelines: Timelines,
@@ -200,7 +200,7 @@ def _book_pass(
     return size, -1
 
 
-@njit(cache=True)
+@checked_kernel
 def search(
     net: Network,
     timelines: Timelines,

@@ -1,7 +1,13 @@
-"""Compiles the numeric kernels, or loads them from the cache of compiled code. `make setup` runs this once."""
+"""python -m overfly.runtime.host.kernels [--list]
 
-import multiprocessing
+Compiles the numeric kernels that the cache lacks. `make setup` runs this. After a change to the types that Python gives
+a kernel, `--list` writes `compiling/signatures.json` anew.
+"""
 
+import sys
+from functools import partial
+
+from overfly.compiling import pool
 from overfly.contacts import energy, routes
 from overfly.imaging import imager
 from overfly.orbits import slew
@@ -11,18 +17,17 @@ _WARM_UPS = (warm_up_planner, imager.warm_up, routes.warm_up, energy.warm_up, sl
 
 
 def warm_up() -> None:
-    """Load the compiled numeric kernels, compiling them first if they are not cached.
-
-    Compiling takes a minute in one process, so child processes do it in parallel.
-    """
-    children = [multiprocessing.get_context("fork").Process(target=work, daemon=True) for work in _WARM_UPS]
-    for child in children:
-        child.start()
-    for child in children:
-        child.join()
+    """Load the kernels that nodes call, and compile any that is not in the cache."""
     for work in _WARM_UPS:
         work()
 
 
 if __name__ == "__main__":
-    warm_up()
+    if sys.argv[1:] == ["--list"]:
+        warm_up()
+        pool.write_list(pool.used())
+    elif sys.argv[1:]:
+        sys.exit(__doc__)
+    else:
+        pool.compile_missing(partial(print, flush=True))
+        warm_up()

@@ -36,7 +36,7 @@ from overfly.runtime.node.operator_log import OPERATOR_LOG, OperatorLog
 from overfly.runtime.overrun import Governor, leader_tolerance_s, wants_processor
 from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.runtime.stats import NodeStats, Stat
-from overfly.runtime.supervision import CONTACT_CACHE, Exited, Start, Started, signal_group
+from overfly.runtime.supervision import CONTACT_CACHE, Compiling, Exited, Start, Started, signal_group
 
 READY_WALL_S = 3 * HUNG_WALL_S
 FIRST_RESTART_WALL_S = 0.05
@@ -48,6 +48,7 @@ _ALARMS: dict[int, tuple[type[WithReason], str]] = {
     -signal.SIGBUS: (Damaged, "a file that it had mapped into memory was cut short or cannot be read"),
 }
 """The kind and the reason of the alarm for each exit code of a process that a disk has ended."""
+_Report = Started | Exited | Compiling
 _FORK_SERVER = "_fork_server"
 _ONE_THREAD = dict.fromkeys(("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "NUMBA_NUM_THREADS"), "1")
 _NO_HUGE_PAGES = {"NUMPY_MADVISE_HUGEPAGE": "0"}
@@ -109,7 +110,7 @@ class Supervisor:
         """
         self._founding = founding
         connection = self._open_fork_server()
-        self._channel = await Channel[Started | Exited].open(connection, Started | Exited)
+        self._channel = await Channel[_Report].open(connection, _Report)
         self._channel.send(self.deployment)
         try:
             async with asyncio.TaskGroup() as self._tasks:
@@ -168,8 +169,7 @@ class Supervisor:
 
     def alarm(self, kind: type[WithReason], about: list[str], reason: str) -> None:
         """Tell the operator of a failure that no node can report."""
-        with contextlib.suppress(OSError):
-            print(reason, file=sys.stderr, flush=True)
+        _say(reason)
         if (record := self.deployment.folders.record) is not None:
             line = kind(about, [], reason).line()
             OperatorLog(record / OPERATOR_LOG, "_supervisor", self.clock.now).append(*line)
@@ -250,6 +250,9 @@ class Supervisor:
 
     async def _follow_fork_server(self) -> None:
         while report := await self._channel.receive():
+            if isinstance(report, Compiling):
+                _say(report.progress)
+                continue
             child = self._children[report.name]
             if isinstance(report, Started):
                 child.pid, child.started_wall_s = report.pid, time.monotonic()
@@ -384,6 +387,11 @@ class Supervisor:
         log = self.deployment.folders.log(name)
         lines = (read_if_readable(log) or b"").decode(errors="replace").splitlines()
         return OverflyError(f"{name} {what}; see {log}" + (f", which ends: {lines[-1]}" if lines else ""))
+
+
+def _say(line: str) -> None:
+    with contextlib.suppress(OSError):
+        print(line, file=sys.stderr, flush=True)
 
 
 class _Over(Exception):

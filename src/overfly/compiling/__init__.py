@@ -1,0 +1,1 @@
+"""Compiles the numeric kernels with numba, and keeps their machine code on disk."""

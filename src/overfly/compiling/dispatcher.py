@@ -1,0 +1,70 @@
+"""A numba dispatcher that compiles no more than it must, and keeps the result in Overfly's cache."""
+
+import hashlib
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from functools import cached_property
+from typing import Any
+
+from numba import types
+from numba.core.compiler_lock import global_compiler_lock
+from numba.core.errors import NumbaError
+from numba.core.registry import CPUDispatcher
+
+from overfly.compiling import cache
+from overfly.compiling.digests import digest_of
+from overfly.compiling.signatures import NamedTuples, Signature, describe
+
+
+class Cached(CPUDispatcher):  # type: ignore[misc]
+    def __init__(self, function: Callable[..., object], **options: object) -> None:
+        super().__init__(function, targetoptions={"nopython": True, "no_cfunc_wrapper": True, **options})
+
+    @cached_property
+    def _digest(self) -> str:
+        return digest_of(self)
+
+    def entry(self, signature: Signature) -> cache.Entry | None:
+        """Return the place in the cache of the machine code for this signature and this processor."""
+        if (root := cache.root()) is None:
+            return None
+        named: NamedTuples = {}
+        arguments = [describe(kind, named) for kind in signature]
+        facts = self._digest, arguments, named, self.targetctx.codegen().magic_tuple()
+        return cache.Entry(root / f"{self.__name__}-{hashlib.sha256(repr(facts).encode()).hexdigest()[:32]}")
+
+    def compile(self, sig: Signature) -> Any:
+        with global_compiler_lock, ExitStack() as held:
+            if sig in self.overloads or (entry := self.entry(sig)) is None:
+                return super().compile(sig)
+            with suppress(OSError):
+                held.enter_context(entry.turn())
+            entry.attach(self)
+            try:
+                return super().compile(sig)
+            except NumbaError:
+                raise
+            except Exception:
+                # If the kernel is compiled, it could not be saved, as on a full disk. If not, its files are damaged.
+                entry.empty()
+                return super().compile(sig)
+
+
+class Kernel(Cached):
+    """A compiled function, for Python and for other kernels to call.
+
+    The wrapper that unpacks Python's objects can take longer to compile than the function. So other kernels call
+    `bare`, which has none, and which Python must never call.
+    """
+
+    def __init__(self, function: Callable[..., object], **options: object) -> None:
+        super().__init__(function, **options)
+        self.bare = Cached(function, **options, no_cpython_wrapper=True)
+
+    def get_call_template(self, args: Signature, kws: dict[str, types.Type]) -> Any:
+        """Numba would otherwise compile the kernel and all its callees again for each constant that it is given."""
+        plain = {name: types.unliteral(kind) for name, kind in kws.items()}
+        return self.bare.get_call_template(tuple(map(types.unliteral, args)), plain)
+
+    def get_overload(self, sig: Signature) -> Any:
+        return self.bare.get_overload(sig)

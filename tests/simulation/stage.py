@@ -121,6 +121,11 @@ class Stage(Trial):
         (only,) = self.shards()
         return only.core
 
+    @property
+    def submissions(self) -> dict[str, object]:
+        """The leader's open submissions, by key."""
+        return self.ground_control.sequencer.submissions.open
+
     def incidents(self) -> tuple[Incident, ...]:
         """What the leader would show an operator."""
         return self.ground_control.sequencer.incidents.listed(MAX_LISTED).incidents

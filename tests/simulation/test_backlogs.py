@@ -38,7 +38,7 @@ class SlowShard(Stage):
 
 def test_clients_that_try_again_do_not_keep_a_shard_behind_for_good(tmp_path: Path) -> None:
     stage = SlowShard(tmp_path, *(chain(f"j{number}", deadline_s=60) for number in range(100)), gap_s=1)
-    while len({event["job"] for event in stage.all("refused")}) < 100 or stage.shard.submissions.open:
+    while len({event["job"] for event in stage.all("refused")}) < 100 or stage.submissions:
         stage.run(600)
         assert stage.now_s < 6 * 3600
     stage.keeps_every_promise()

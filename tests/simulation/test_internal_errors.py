@@ -8,10 +8,9 @@ import pytest
 from overfly.ground.jobs.controller import JobController
 from overfly.ground.records.schema import VACATING, decode_live
 from overfly.ground.sequencer import sequencer
-from overfly.ground.sequencer.admission import admissions
+from overfly.ground.sequencer.admission import first_entries, first_plans
 from overfly.ground.sequencer.booking.committer import Committer
 from overfly.ground.sequencer.stores.vacating import Vacating
-from overfly.ground.shard import admitting
 from overfly.ground.uplink import Uplinks
 from overfly.model.jobs.job import Job
 from overfly.model.ports import UNCLAIMED
@@ -81,7 +80,7 @@ def test_a_job_whose_admission_raises_is_refused(tmp_path: Path, monkeypatch: py
         if job.key == "a":
             raise RecursionError("planted")
 
-    monkeypatch.setattr(admissions, "refusal_unplanned", faulty)
+    monkeypatch.setattr(first_plans, "refusal_unplanned", faulty)
     stage = judged(Stage(tmp_path, chain("a"), chain("b", lon=20)))
     assert "an error in Overfly itself (RecursionError)" in stage.all("refused", job="a")[0]["reason"]
 
@@ -167,7 +166,7 @@ def test_a_job_that_is_saved_and_cannot_be_started_fails(
 def test_a_job_that_has_a_plan_and_cannot_be_saved_is_refused(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    raise_for_a(monkeypatch, admitting, "fingerprint")
+    raise_for_a(monkeypatch, first_entries, "fingerprint")
     stage = played_out(Stage(tmp_path, chain("a"), chain("b", lon=20)), 1)
     assert "an error in Overfly itself (RecursionError)" in stage.all("refused", job="a")[0]["reason"]
 

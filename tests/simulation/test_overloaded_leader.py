@@ -28,7 +28,7 @@ class SlowSequencer(Stage):
 @pytest.mark.usefixtures("clients")
 def test_clients_that_try_again_do_not_keep_the_sequencer_behind_for_good(tmp_path: Path) -> None:
     stage = SlowSequencer(tmp_path, *(chain(f"j{number}", deadline_s=60) for number in range(400)))
-    while len({event["job"] for event in stage.all("refused")}) < 400 or stage.shard.submissions.open:
+    while len({event["job"] for event in stage.all("refused")}) < 400 or stage.submissions:
         stage.run(600)
         assert stage.now_s < 4 * 3600
     stage.keeps_every_promise()

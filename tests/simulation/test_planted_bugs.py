@@ -42,7 +42,7 @@ def release_custody_on_sending(patch: Patch) -> None:
 def a_leader_cut_off_while_it_plans(folder: Path, patch: Patch) -> Stage:
     stage = Stage(folder, chain())
     stage.run(SUBMITTED_S + 2)
-    calls = stage.shard.submissions.open
+    calls = stage.submissions
     assert "a" in calls
     # Only the site that took the client's call can still hear it.
     askers = [s for s in stage.world.fleet.sites if stage.world.machines[s].core.calls.pending]

@@ -162,7 +162,7 @@ def verdicts(stage: Services) -> list[Share | None]:
     A share falls by the moment as captures pass, so two leaders can be compared only at the same times.
     """
     sequencer = stage.ground_control.sequencer
-    fair_share = sequencer.admissions._limits._fair_share
+    fair_share = sequencer._quotes._limits._fair_share
     snapshot = next(one.live.job for one in sequencer.jobs.saved.values() if one.record.owner == "eve")
     return [fair_share.exhausted_share("eve", snapshot, start_s) for start_s in range(200, 520)]
 

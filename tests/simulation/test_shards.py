@@ -1,6 +1,7 @@
 """A shard that dies or freezes costs only its own jobs some time, whatever it was in the middle of."""
 
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from unittest import mock
 
@@ -9,12 +10,15 @@ import pytest
 from overfly.ground.jobs.copies import Copies
 from overfly.ground.jobs.events import NodeChanged
 from overfly.ground.key_slots import slot_of
+from overfly.ground.records.writer import FencedWriter
+from overfly.ground.sequencer.admission.submissions import Submissions
 from overfly.ground.stream import messages as said
-from overfly.ground.stream.admission import Call
-from overfly.ground.stream.requests import Outcome, Verdict
+from overfly.ground.stream.admission import NewJob
+from overfly.ground.stream.requests import Outcome
 from overfly.model.codec import Message
 from overfly.model.messaging.messages import Release, encode
 from overfly.model.operations.outage import PlannedOutage
+from overfly.simulation.planners import SimulatedPlanners
 from overfly.simulation.shards import SimulatedShard, SimulatedStream
 from tests.simulation.stage import Stage, chain, early_and_late_capture
 from tests.simulation.test_moves import CROWD, crowded
@@ -26,6 +30,13 @@ from tests.swarm.sharded import kind_of
 Patch = pytest.MonkeyPatch
 THREE = "shards.count = 3"
 BLOWS = pytest.mark.parametrize("for_s", [None, 100, 2000], ids=["killed", "briefly frozen", "frozen"])
+ADMISSION = {
+    "tried": (Submissions, "answer"),
+    "planning": (SimulatedPlanners, "plan"),
+    "writing": (FencedWriter, "save"),
+    "handed over": None,
+}
+"""The moments of an admission."""
 
 
 def nine_jobs(folder: Path) -> Stage:
@@ -47,6 +58,24 @@ def once_sent(patch: Patch, kind: type, act: Callable[[SimulatedShard], None]) -
             act(shard)
 
     patch.setattr(SimulatedStream, "send", send_and_act)
+    return found
+
+
+def once_admitting(
+    patch: Patch, moment: str, stage: Stage, act: Callable[[SimulatedShard], None]
+) -> list[object]:
+    """Call `act` with the shard of the job `a`, at that moment of its admission. Return a list for that shard."""
+    if (method := ADMISSION[moment]) is None:
+        return once_sent(patch, NewJob, act)
+    begin, found = getattr(*method), []
+
+    def begin_and_act(*given: object) -> object:
+        if not found:
+            found.append(shard := owner(stage, "a"))
+            stage.world.timeline.after(0, partial(act, shard))
+        return begin(*given)
+
+    patch.setattr(*method, begin_and_act)
     return found
 
 
@@ -95,12 +124,12 @@ def test_the_repairs_of_a_frozen_shard_keep_no_planner_from_the_others(
 
 
 @BLOWS
-@pytest.mark.parametrize("moment", [Call, Verdict, Outcome, said.Replied])
+@pytest.mark.parametrize("moment", ADMISSION)
 def test_a_submission_outlasts_its_shard(
-    tmp_path: Path, monkeypatch: Patch, moment: type, for_s: float | None
+    tmp_path: Path, monkeypatch: Patch, moment: str, for_s: float | None
 ) -> None:
     stage = Stage(tmp_path, chain(), policy=THREE)
-    struck = once_sent(monkeypatch, moment, lambda shard: stage.strike_shard(shard, for_s))
+    struck = once_admitting(monkeypatch, moment, stage, lambda shard: stage.strike_shard(shard, for_s))
     assert stage.keeps_every_promise().figures["delivered"] == len(stage.all("admitted")) == len(struck) == 1
 
 

@@ -10,8 +10,7 @@ from overfly.ground.network.messages import Downlinked, decode
 from overfly.ground.records.schema import SEATS
 from overfly.ground.sequencer.sharding.reports import JobReports
 from overfly.ground.stream import messages as said
-from overfly.ground.stream.admission import Call
-from overfly.ground.stream.requests import Outcome, Verdict
+from overfly.ground.stream.requests import Outcome
 from overfly.ground.uplink import Uplinks
 from overfly.model.future import Future
 from overfly.model.messaging.messages import Execute
@@ -22,7 +21,7 @@ from overfly.simulation.terrestrial import Cut
 from overfly.workloads.faults import Kind
 from tests.simulation.stage import Stage, chain, early_and_late_capture
 from tests.simulation.test_moves import CROWD, crowded
-from tests.simulation.test_shards import THREE, nine_jobs, once_sent, owner
+from tests.simulation.test_shards import ADMISSION, THREE, nine_jobs, once_admitting, once_sent, owner
 from tests.swarm.apart import keep_apart
 from tests.swarm.sharded import kind_of
 
@@ -94,12 +93,12 @@ def test_a_shard_whose_site_was_out_of_reach_can_change_nothing(
 
 
 @BLOWS
-@pytest.mark.parametrize("moment", [Call, Verdict, Outcome, said.Replied])
+@pytest.mark.parametrize("moment", ADMISSION)
 def test_a_submission_outlasts_its_sequencer(
-    tmp_path: Path, monkeypatch: Patch, moment: type, kind: Kind
+    tmp_path: Path, monkeypatch: Patch, moment: str, kind: Kind
 ) -> None:
     stage = Stage(tmp_path, chain(), policy=THREE)
-    struck = once_sent(monkeypatch, moment, lambda _: strike(stage, kind, stage.leader()))
+    struck = once_admitting(monkeypatch, moment, stage, lambda _: strike(stage, kind, stage.leader()))
     assert stage.keeps_every_promise().figures["delivered"] == len(struck) == 1
 
 

@@ -13,7 +13,7 @@ from msgspec import Struct
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.sequencer.booking.committer import Committer
 from overfly.ground.stream import messages as said
-from overfly.ground.stream.admission import EndTurn, Refuse, TakeTurn
+from overfly.ground.stream.admission import NewJob
 from overfly.ground.stream.requests import Request
 from overfly.model.calls.principal import Principal, Quota
 from overfly.model.jobs.plan import PlanChange
@@ -96,14 +96,14 @@ def test_jobs_go_on_if_their_move_is_not_committed(
 def test_quotas_hold_across_the_stream(tmp_path: Path, sent: Counter[type]) -> None:
     stage, eve = Services(tmp_path), Principal("eve", "analyst", Quota(jobs=5))
     assert outcomes(stage.submit(eve, later("e", 20))) == {201: 5, "jobs": 15}
-    assert sent[TakeTurn] == sent[EndTurn] == 21
+    assert sent[NewJob] == 6
 
 
-def test_a_bug_in_the_shard_refuses_its_job_and_frees_its_plan(
+def test_a_job_that_is_refused_for_a_bug_never_reaches_its_shard(
     tmp_path: Path, monkeypatch: Patch, sent: Counter[type]
 ) -> None:
     bugs.test_a_job_that_has_a_plan_and_cannot_be_saved_is_refused(tmp_path, monkeypatch)
-    assert sent[said.Revert] == sent[Refuse] == 1
+    assert sent[NewJob] == 1
 
 
 def test_the_replica_of_the_fleet_is_as_the_sequencers_own(tmp_path: Path) -> None:
@@ -177,6 +177,6 @@ def test_every_kind_of_message_has_one_end_that_takes_it(tmp_path: Path) -> None
         assert taken[end] - requests == {kind.__struct_config__.tag for kind in get_args(kinds)} - {
             "Asked",
             "Replied",
-            "Undecided",
+            "Pace",
         }
     assert requests <= taken["sequencer"] ^ taken["shard"]

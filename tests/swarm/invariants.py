@@ -405,13 +405,13 @@ def _memory(machine: Machine, away: set[str]) -> dict[str, object]:
             if seat not in seats and not machine.shards.machines[site].running
         ]
         shards = [shard.core for shard in _shards(machine) if shard not in frozen]
-        memory["admissions"] = [key for shard in shards for key in shard.submissions.open]
+        memory["admissions"] = core.leader.sequencer.submissions.open
         memory["unsaved plans"] = core.leader.sequencer.committer.unsaved
         memory["reservations"] = ["in the ledger"] * bool(timelines.busy.any() or timelines.level.any())
         usage = core.leader.sequencer.jobs.usage
         memory["use of quotas"] = [owner for owner in usage.jobs if usage.jobs[owner] or usage.data_mb[owner]]
         memory["use of shares"] = [*usage._own, *usage._all, *usage._captures]
-        memory["places in the queue"] = core.leader.sequencer.admissions.intake._all.of_sender
+        memory["places in the queue"] = core.leader.sequencer.intake._all.of_sender
         memory["held jobs"] = [key for shard in shards for key in shard.jobs._movable.held]
     return memory
 

@@ -10,7 +10,7 @@ from typing import Any
 from unittest.mock import patch
 
 from overfly.ground.stream import messages as said
-from overfly.ground.stream.admission import Call
+from overfly.ground.stream.admission import Call, NewJob
 from overfly.ground.stream.requests import Outcome, Verdict
 from overfly.model.codec import Message
 from overfly.simulation.shards import SimulatedShard, SimulatedStream
@@ -30,7 +30,7 @@ MOMENTS = (
     Call,
     said.Replied,
 )
-"""A shard may be struck just as one of these is sent to it."""
+"""A shard may be struck just as one of these is sent to it. A new job counts as a `Call`, and as an `Outcome`."""
 SITE_MOMENTS = (*MOMENTS, said.AskAccount, said.Begin, said.Reported)
 STREAM_MOMENTS = (said.Done, said.Done, said.Reported)
 """A shard sends most of its commands when it gets one of these."""
@@ -66,7 +66,11 @@ def sharded(seed: int, base: type[Trial]) -> type[Trial]:
 
             def send_and_strike(stream: SimulatedStream, message: Message) -> None:
                 send(stream, message)
-                chance = 0.7 if (kind := kind_of(message)) in (said.Move, said.Hold) else 0.15
+                for kind in (Call, Outcome) if isinstance(message, NewJob) else (kind_of(message),):
+                    strike_if_aimed(stream, kind)
+
+            def strike_if_aimed(stream: SimulatedStream, kind: type) -> None:
+                chance = 0.7 if kind in (said.Move, said.Hold) else 0.15
                 if (shard := stream.shard) and kind in self._aimed and rng.random() < chance:
                     self._aimed.remove(kind)
                     after_s = rng.choice((0, 0, 1, 3)) * self._delay_wall_s * shard.speed

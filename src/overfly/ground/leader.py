@@ -2,15 +2,17 @@
 
 from collections.abc import Awaitable, Callable
 from functools import partial
+from typing import TypeVar
 
 from msgspec.structs import replace
 
-from overfly.ground.bugs import RemoteBug
+from overfly.ground.bugs import Bug
 from overfly.ground.network import messages as msg
 from overfly.ground.network.calls import BUSY
 from overfly.ground.network.tickets import Overtaken
 from overfly.ground.network.turned_away import TurnedAway, mark_of
 from overfly.ground.records.writer import Deposed
+from overfly.ground.repeats import answer_cancel
 from overfly.ground.sequencer.fleet_versions.versions import OtherRoster
 from overfly.ground.sequencer.sequencer import Sequencer, SequencerCall
 from overfly.ground.site_parts import SiteParts
@@ -19,10 +21,12 @@ from overfly.model.errors import Unavailable
 from overfly.model.future import spawn
 from overfly.model.jobs.job import Answer
 
+_Result = TypeVar("_Result")
+
 
 class Leader:
     def __init__(self, site: SiteParts, term: int) -> None:
-        self._tell = site.tell
+        self._tell, self._registry = site.tell, site.registry
         self.pass_on: Callable[[msg.Message], bool] = lambda _: False
         """Gives a request to the next term, and returns whether that will answer it."""
         self._turned_away = TurnedAway()
@@ -56,13 +60,13 @@ class Leader:
             case msg.StationReport():
                 sequencer.reports.station_reported(message)
             case msg.HungUp():
-                sequencer.shards.send_all(message)
+                sequencer.submissions.hung_up(message)
             case msg.Admit():
-                crowded_s = self._crowded_s(message)
-                if sequencer.shards.of(message.job.key).takes_try():
-                    spawn(self._reply(message, self._admit(message, crowded_s)))
-            case msg.Cancel() | msg.AskRuns():
-                spawn(self._reply(message, self._ask_owner(message.key, Call(message))))
+                spawn(self._reply(message, self._admit(message)))
+            case msg.Cancel():
+                spawn(self._reply(message, self._cancel(message)))
+            case msg.AskRuns():
+                spawn(self._reply(message, self._ask_owner(message)))
             case _ if isinstance(message, SequencerCall):
                 spawn(self._reply(message, sequencer.answer(message)))
 
@@ -75,27 +79,42 @@ class Leader:
             self._turned_away.add({mark: crowded_s}, now_s, retry_s)  # Its client is still trying.
         return crowded_s
 
-    async def _admit(self, request: msg.Admit, crowded_s: float) -> Answer:
-        answer = await self._ask_owner(request.job.key, Call(request, crowded_s))
+    async def _admit(self, request: msg.Admit) -> Answer:
+        answering = self.sequencer.submissions.answer(request, self._crowded_s(request))
+        answer = await self._about_job(request.job.key, answering)
         mark, now_s = mark_of(request.who.owner, request.job.key), self.state.now_s
         if answer.record or answer.is_refusal:
             self._turned_away.forget(mark)
-        elif (
-            answer.limit == BUSY.limit
-        ):  # Its next tries may get no credit, and its shard would then forget it.
+        elif answer.limit == BUSY.limit:
+            # Its next tries may get no credit, and its submission would then be forgotten.
             self._turned_away.add(
                 {mark: now_s - request.received_s}, now_s, self.state.membership.first_tries.retry_s
             )
-        grant = self.sequencer.admissions.intake.grant(
+        grant = self.sequencer.intake.grant(
             request.caller, request.who, is_urgent=request.job.priority == "urgent"
         )
         return replace(answer, grant=grant)
 
-    async def _ask_owner(self, key: str, call: Call) -> Answer:
+    async def _cancel(self, request: msg.Cancel) -> Answer:
         try:
-            return (await self.sequencer.shards.of(key).ask(call)).answer
-        except RemoteBug as error:
-            self.sequencer.jobs.log_bug(key, error.bug)
+            return await self._ask_owner(request)
+        except Unavailable:  # A shard knows nothing of a job that is closed.
+            record = await self._registry.shown(request.key) if self.term.is_open else None
+            if record is None or not record.ended:
+                raise
+            return answer_cancel(record)
+
+    async def _ask_owner(self, call: msg.Cancel | msg.AskRuns) -> Answer:
+        return (await self._about_job(call.key, self.sequencer.shards.of(call.key).ask(Call(call)))).answer
+
+    async def _about_job(self, key: str, work: Awaitable[_Result]) -> _Result:
+        """A bug costs only the call that has met it."""
+        try:
+            return await work
+        except (Deposed, Unavailable):
+            raise
+        except Exception as error:
+            self.sequencer.jobs.log_bug(key, Bug.of(error))
             raise Unavailable from error
 
     async def _reply(

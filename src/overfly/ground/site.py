@@ -122,9 +122,7 @@ class SiteCore(StationCore):
         """How long the oldest request has waited for a planner, here or by asking again and again."""
         if self.leader is None:
             return 0
-        return max(
-            self.leader.sequencer.planners.backlog_s, self.leader.sequencer.admissions.intake.backlog_s
-        )
+        return max(self.leader.sequencer.planners.backlog_s, self.leader.sequencer.intake.backlog_s)
 
     @property
     def nodes_down(self) -> int:
@@ -257,9 +255,9 @@ class SiteCore(StationCore):
             previewed_s=self.preview_keeper.shelved_s,
             is_behind=self.leader.state.is_overloaded,
             renews=self._election.renewed_term,
-            full_disks=self.leader.sequencer.admissions.full_disks(),
-            is_paused=self.leader.sequencer.admissions.pause is not None,
-            undecided_s=self.leader.sequencer.shards.undecided_s,
+            full_disks=self.leader.sequencer.first_plans.room.full_disks(),
+            is_paused=self.leader.sequencer.first_plans.pause is not None,
+            undecided_s=self.leader.sequencer.submissions.undecided_s,
             seats=tuple(owner.seat for owner in self.leader.sequencer.shards),
             taken_s=self.leader.sequencer.shards.taken_s - max(self.membership.unread()),
             stood_s=tuple(owner.stood_s for owner in self.leader.sequencer.shards),

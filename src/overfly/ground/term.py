@@ -7,7 +7,7 @@ from functools import partial
 
 from overfly.ground.records.writer import Deposed
 from overfly.model.errors import Unavailable
-from overfly.model.future import spawn
+from overfly.model.future import Future, spawn
 from overfly.model.ports import Clock
 
 
@@ -27,6 +27,7 @@ class Term:
     hearings_s: tuple[float, ...] = ()
     """When this leader and earlier ones began to listen while a job was overdue: see `sequencer/hearings.py`."""
     on_change: Callable[[], None] = lambda: None
+    ended: Future[None] = field(default_factory=Future)
     _timers: dict[object, Callable[[], None]] = field(default_factory=dict)
 
     @property
@@ -58,6 +59,7 @@ class Term:
         self.is_open = False
         self._timers.clear()
         self.on_change()
+        self.ended.resolve(None)
 
     def at(self, clock: Clock, time_s: float, callback: Callable[[], None]) -> None:
         """Set a timer that ends with the term. One on the clock itself would keep the whole leader in memory."""

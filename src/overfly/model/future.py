@@ -5,7 +5,7 @@ owns a real clock. These futures resume their coroutine at once, inside whatever
 order of events is the driver's alone.
 """
 
-from collections.abc import Callable, Coroutine, Generator
+from collections.abc import Awaitable, Callable, Coroutine, Generator
 from functools import partial
 from typing import Any, Generic, TypeVar, cast
 
@@ -63,6 +63,21 @@ def spawn(coroutine: Coroutine[Any, Any, T]) -> Future[T]:
     outcome: Future[T] = Future()
     _advance(coroutine, outcome)
     return outcome
+
+
+def attempt(work: Awaitable[T], outcome: Future[T] | None = None) -> Future[T]:
+    """As `spawn`, but an exception fails the future. That may be given, if something else can settle it sooner."""
+    future = outcome or Future[T]()
+
+    async def settle() -> None:
+        try:
+            result = await work
+        except Exception as error:
+            return future.fail(error)
+        future.resolve(result)
+
+    spawn(settle())
+    return future
 
 
 def _advance(coroutine: Coroutine[Any, Any, T], outcome: Future[T], _awaited: object = None) -> None:

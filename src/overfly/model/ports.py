@@ -306,6 +306,9 @@ class Records(Protocol):
     def get_many(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
         """Return the entry for each of `keys`, or None where there is none, all from one consistent snapshot."""
 
+    def get_applied(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
+        """As `get_many`, from this site's own replica. That takes no round trip, and may lack the latest writes."""
+
     def changed(self, prefix: Prefixes, since: int) -> Future[list[Entry]]:
         """Return the entries under `prefix` that were written after revision `since`, from one consistent snapshot."""
 

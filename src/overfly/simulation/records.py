@@ -105,6 +105,13 @@ class SiteRecords:
     def get_many(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
         return self._call(partial(self._cluster.get_many, keys))
 
+    def get_applied(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
+        if not self._cluster.answers(self._machine.name):
+            return self.get_many(keys)
+        future: Future[list[Entry | None]] = Future()
+        self._machine.at(self._machine.now(), partial(future.resolve, self._cluster.get_many(keys)))
+        return future
+
     def changed(self, prefix: Prefixes, since: int) -> Future[list[Entry]]:
         return self._call(partial(self._cluster.changed, prefix, since))
 

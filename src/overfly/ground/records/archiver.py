@@ -15,8 +15,8 @@ Why no admitted job is ever forgotten (promise 1 in `docs/promises.md`):
   the head's and copies the segments that it lacks.
 - **No site forgets.** The count is in the records, and not on the disk that may be old. A site that has fewer
   segments than a linearizable read has just shown it says 503 and not 404 (`registry.py`).
-- **No key is used twice.** Admission looks up a key in the same way. Between its read and its fenced write only the
-  same leader could admit that key, and it takes one submission of a key at a time.
+- **No key is used twice.** Admission looks up a key in the same way, in a snapshot that has all of the leader's own
+  writes. Between that and its fenced write only the same leader could admit the key, one submission at a time.
 
 An ended job keeps its plan until its satellites know of the end, which can take days. It is archived in its turn all
 the same. A copy of its record stays with the plan, so that a new leader takes over without the archive.

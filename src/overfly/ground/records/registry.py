@@ -11,7 +11,7 @@ and nobody has yet logged why. So until a leader has logged that delivery, clien
 ask again.
 """
 
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -83,6 +83,14 @@ class Registry:
                 await self.archive.follow(head)
             found += (self._record_in(key, entry, head) for key, entry in zip(some, latest, strict=True))
         return found
+
+    async def has_key(self, key: str, read: Callable[[list[str]], Awaitable[list[Entry | None]]]) -> bool:
+        """Return whether a job had this key in the snapshot that `read` takes."""
+        head, tombstone, job = await read([HEAD, TOMBSTONE + key, JOB + key])
+        if tombstone or job:
+            return True
+        await self.archive.follow(schema.head_of(head))
+        return self.archive.record(key) is not None
 
     async def records_of_plans(self, keys: Sequence[str]) -> list[JobRecord]:
         """Return the records of jobs that have plans. A job that has been archived left a copy beside its plan."""

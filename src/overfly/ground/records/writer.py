@@ -26,6 +26,7 @@ from overfly.ground.records.schema import (
     LiveJob,
     encode,
     pack,
+    revision_of,
 )
 from overfly.model.calls.audit_log import TOPICS, Act, AnyEntry, count_in, count_key, records_of
 from overfly.model.errors import Unavailable
@@ -85,6 +86,14 @@ class FencedWriter:
             raise Deposed from error
         if entry is None or entry.revision != self.term or self.has_stepped():
             raise Deposed
+
+    async def read_own(self, keys: Sequence[str]) -> list[Entry | None]:
+        """Return these entries as of this writer's last finished write, or later. That seldom takes a round trip."""
+        written = self._last_batch.get(BATCH, 0)
+        leader, batch, *entries = await self._records.get_applied([LEADER, BATCH, *keys])
+        if revision_of(leader) == self.term and revision_of(batch) >= written:
+            return entries
+        return await self._records.get_many(keys)
 
     async def save(self, *jobs: tuple[JobRecord, LiveJob | None]) -> None:
         """Write these jobs in one transaction: each one's record, and its plan if that is new.

@@ -1,4 +1,4 @@
-"""Makes the writes that the jobs' controllers ask for, and keeps what the records say of each live job.
+"""Saves new jobs, makes the writes that the jobs' controllers ask for, and keeps what the records say of live jobs.
 
 Whatever follows from a saved plan for the whole fleet is brought up to date here: the booked passes, the analysts'
 usage, and the lead time.
@@ -26,7 +26,7 @@ from overfly.ground.sequencer.sharding.shards import ShardLink, Shards
 from overfly.ground.sequencer.stores.vacating import Vacating
 from overfly.ground.sequencer.unfollowed import Unfollowed
 from overfly.ground.stream import messages as said
-from overfly.ground.stream.admission import Confirm
+from overfly.ground.stream.admission import NewJob
 from overfly.ground.stream.changes import Blamed, Slipped
 from overfly.ground.stream.requests import Verdict
 from overfly.ground.uplink import Uplinks
@@ -82,20 +82,33 @@ class LiveJobs:
         self._waiting: dict[str, tuple[said.Save, Future[None]]] = {}
         """The saves that wait for the rest of their change, each with its outcome."""
         shards.serve(said.Save, self._save)
-        shards.hear(said.Revert, lambda word: self._take_back(word.key))
+        shards.hear(said.Revert, lambda word: self.take_back(word.key))
         shards.serve(said.SaveEnd, self._save_end)
         shards.serve(said.MarkLogged, self._mark_logged)
         shards.serve(said.Close, self._close)
-        shards.serve(Confirm, lambda _: writer.check())
         shards.hear(said.SetBack, self._set_back)
         shards.hear(said.Doubted, self._doubted)
         shards.hear(said.Evidence, lambda word: incidents.reported(word.failures, word.key, word.from_s))
         shards.hear(said.Erred, lambda word: self.log_bug(word.key, word.bug))
         shards.hear(said.Unfollow, self._unfollow)
 
+    async def admit(self, record: JobRecord, live: LiveJob) -> None:
+        """Save a new job whose plan has just been committed, and hand it to its shard.
+
+        It counts against its analyst's shares at once, since that analyst's next job does not wait for the write.
+        """
+        self._count(record, live)
+        try:
+            await self._save(said.Save(record, live))
+        except Unavailable:
+            self.usage.forget(record.key)
+            self.usage.discount(record.key)
+            raise
+
     def inherit(self, record: JobRecord, live: LiveJob, *, is_logged: bool) -> None:
         """Take on a job of an earlier term. `succession.py` hands it to its shard."""
-        self._follow(record, live, is_inherited=True)
+        self._follow(record, live)
+        self._count(record, live, is_inherited=True)
         self.saved[record.key].is_logged = is_logged
 
     async def tally_inherited(self) -> None:
@@ -110,7 +123,7 @@ class LiveJobs:
     async def settle(self, heir: ShardLink) -> None:
         """Take back the plans that the shard before `heir` has not saved, and finish the writes that it has begun."""
         for key in [key for key in self._committer.unsaved if self._shards.of(key) is heir]:
-            self._take_back(key)
+            self.take_back(key)
         await self._writer.write_in_order({}, ())
 
     def is_under_way(self, key: str) -> bool:
@@ -133,11 +146,16 @@ class LiveJobs:
             self._host.log(InternalError([site], [key], bug.detail))
             self._incidents.alarm("internal_error", [site], [key], site, self._host.now())
 
-    def _follow(self, record: JobRecord, live: LiveJob, *, is_inherited: bool = False) -> None:
+    def _follow(self, record: JobRecord, live: LiveJob) -> None:
         job = self.saved.setdefault(record.key, SavedJob(record, live, record.setback is not None))
         job.live = live
         try:
             self._passes.follow(live.plan)
+        except Exception as error:
+            self.log_bug(record.key, Bug.of(error))
+
+    def _count(self, record: JobRecord, live: LiveJob, *, is_inherited: bool = False) -> None:
+        try:
             self.usage.follow(record, live.job, live.plan, is_inherited=is_inherited)
         except Exception as error:
             self.log_bug(record.key, Bug.of(error))
@@ -156,7 +174,7 @@ class LiveJobs:
         self._state.publish(Blamed(dict.fromkeys(word.about, word.at_s)))
         self._incidents.setback(word.kind, list(word.about), word.key, word.from_s)
 
-    def _take_back(self, key: str) -> None:
+    def take_back(self, key: str) -> None:
         for other in self._committer.revert(key):
             self._planners.note_withdrawn(other)
             if other in self._waiting:
@@ -180,15 +198,19 @@ class LiveJobs:
         await self._writer.save(*((job.record, job.live) for job in saves))
         for job in saves:
             record = job.record
-            if record.key not in self.saved:
+            if is_new := record.key not in self.saved:
                 self._host.log(
                     Admitted(record.key, record.priority, record.owner, record.submitted_s, record.era)
                 )
             if job.live:
                 self._follow(record, job.live)
+                if not is_new:
+                    self._count(record, job.live)
                 self._planners.note_saved(record.key)
                 self.on_new_plan(record.key)
             self.saved[record.key].record = record
+            if is_new and job.live and (owner := self._shards.of(record.key)).has_inherited:
+                owner.send(NewJob(record, job.live))
 
     async def _save_end(self, asked: said.SaveEnd) -> Verdict:
         record, act = asked.history.record, None

@@ -28,6 +28,11 @@ from overfly.ground.records.schema import (
 )
 from overfly.ground.records.writer import FencedWriter
 from overfly.ground.sequencer.admission.admissions import Admissions
+from overfly.ground.sequencer.admission.first_plans import FirstPlans
+from overfly.ground.sequencer.admission.intake import Intake
+from overfly.ground.sequencer.admission.limits import AnalystLimits
+from overfly.ground.sequencer.admission.quotes import Quotes
+from overfly.ground.sequencer.admission.submissions import Submissions
 from overfly.ground.sequencer.booking.committer import Committer
 from overfly.ground.sequencer.booking.exchanges import Exchanges
 from overfly.ground.sequencer.booking.pass_schedule import PassSchedule
@@ -123,14 +128,17 @@ class Sequencer:
         self._overstays = Overstays(state, shards, committer.ledger, jobs.saved)
         self._exchanges = exchanges = Exchanges(host, state, planners, jobs)
         self._repairs = Repairs(host, state, shards, committer, planners, jobs, exchanges)
-        self.admissions = Admissions(
-            host, state, shards, registry, writer, committer, planners, jobs, exchanges
-        )
+        self.first_plans = plans = FirstPlans(host, state, committer, planners, jobs, exchanges)
+        limits = AnalystLimits(host, state.fleet, jobs.usage, state.orbits.sky, lambda: planners.at_once)
+        self.intake = intake = Intake(state, planners, limits)
+        admissions = Admissions(host, state, shards, registry, writer, jobs, plans, limits, intake)
+        self.submissions = submissions = Submissions(host, state, writer, admissions.decide)
+        self._quotes = Quotes(host, state, writer, committer, jobs, plans, limits, intake)
         fence = OrderFence(state, writer)
         self._outlet = Outlet(host, shards, fence)
-        self.reports = JobReports(site, state, shards, jobs, uplinks, fence, self.admissions.has_turn)
+        self.reports = JobReports(site, state, shards, jobs, uplinks, fence, submissions.is_deciding)
         seats = Seats(state, shards, host.records, writer)
-        self.succession = Succession(host, state, shards, seats, jobs, self.admissions)
+        self.succession = Succession(host, state, shards, seats, jobs, submissions.open)
         self._hearings = Hearings(state, writer)
         self._read_telemetry = ReadTelemetry(host, self.term, writer)
         version_sender = VersionSender(host, state, uplinks, tell)
@@ -172,7 +180,8 @@ class Sequencer:
             incidents,
             passes,
             self.learning,
-            self.admissions,
+            plans,
+            submissions,
             self._versions,
             self._denying,
             ScheduleBook(host, state, writer, jobs.saved),
@@ -294,7 +303,7 @@ class Sequencer:
             raise Unavailable(reason)
 
     def vitals(self) -> Vitals:
-        jobs, is_paused = self.jobs.saved.values(), self.admissions.pause is not None
+        jobs, is_paused = self.jobs.saved.values(), self.first_plans.pause is not None
         vitals = vitals_of(
             self.state,
             jobs,
@@ -308,7 +317,7 @@ class Sequencer:
     async def answer(self, call: SequencerCall) -> Answer:
         match call:
             case msg.DryRun():
-                return await self.admissions.dry_run(call.job, call.received_s, call.who, call.rehearsed)
+                return await self._quotes.dry_run(call.job, call.received_s, call.who, call.rehearsed)
             case msg.AskBudgets():
                 return Answer(200, body=self._budgets())
             case msg.GiveUpArchive():

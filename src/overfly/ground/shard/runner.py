@@ -22,6 +22,7 @@ from overfly.ground.shard.deeds import Deed, Deeds
 from overfly.ground.shard.dependents import Dependents
 from overfly.ground.shard.movable import MovableJobs
 from overfly.ground.stream import messages as said
+from overfly.ground.stream.admission import NewJob
 from overfly.ground.stream.link import Handlers, Link
 from overfly.ground.stream.requests import Outcome
 from overfly.ground.turns import InTurns
@@ -52,6 +53,7 @@ class JobRunner:
         """The events that have come while there was no sequencer. It is None while there is one."""
         self._to_catch_up = InTurns[Callable[[], None]](host, lambda handle: handle())
         handlers.hear(said.Inherited, lambda job: self._add(job.record, job.live, is_logged=job.is_logged))
+        handlers.hear(NewJob, self._start)
         handlers.hear(said.Begin, self._begin)
         handlers.hear(said.NodeChanged, lambda word: self.node_changed(word.node))
         handlers.hear(
@@ -98,10 +100,8 @@ class JobRunner:
         self.tell_in_turns(inherited, events.Started(is_inherited=True))
         self._to_catch_up.add(put_off)
 
-    async def admit(self, record: JobRecord, live: LiveJob) -> None:
-        """Save a new job, and start it."""
-        await self.link.ask(said.Save(record, live))
-        if controller := self._add(record, live):
+    def _start(self, job: NewJob) -> None:
+        if controller := self._add(job.record, job.live):
             self.handle(controller, events.Started())
 
     def _add(

@@ -18,15 +18,13 @@ from overfly.ground.network import messages as msg
 from overfly.ground.network.stations import StationNews
 from overfly.ground.records.schema import encode
 from overfly.ground.repeats import answer_cancel
-from overfly.ground.shard.admitting import Admitting
 from overfly.ground.shard.clock import OnSequencersTime
 from overfly.ground.shard.deeds import Deeds
 from overfly.ground.shard.runner import JobRunner
 from overfly.ground.shard.station_reports import StationReports
 from overfly.ground.shard.stations import ToldStations
-from overfly.ground.shard.submissions import Submissions
 from overfly.ground.stream import messages as said
-from overfly.ground.stream.admission import Call, Find, Undecided
+from overfly.ground.stream.admission import Call, Pace
 from overfly.ground.stream.changes import AnyChange, EvidenceRecalled, FleetChanged, PassesDenied, TermChanged
 from overfly.ground.stream.link import Handlers, Link
 from overfly.ground.stream.requests import Answered
@@ -76,11 +74,7 @@ class Shard:
         self.link.close()
 
     def _begin_stream(self, to_sequencer: Callable[[codec.Message], None]) -> None:
-        """Submissions end with their stream, since their turns do."""
-        host, state = self._host, self.state
-        self.link = self._deeds.link = link = Link(self.term, to_sequencer, self._handlers)
-        self.submissions = Submissions(host, state, link, Admitting(host, state, link, self.jobs).decide)
-        link.hear(msg.HungUp, self.submissions.hung_up)
+        self.link = self._deeds.link = Link(self.term, to_sequencer, self._handlers)
 
     def _end_if_unled(self) -> None:
         """Looks are counted, and not seconds, so that a pause of this shard is held against nobody."""
@@ -113,7 +107,7 @@ class Shard:
             self._keep_up_with_stations()
             clock = self.state.repeat_clock
             clock.count(self._host.now(), is_behind=self.state.is_behind)
-            self.link.send(Undecided(self.submissions.undecided_s, self._host.behind_s, clock.stood_s))
+            self.link.send(Pace(self._host.behind_s, clock.stood_s))
 
     def _keep_up_with_stations(self) -> None:
         stations = (station.name for station in self.state.fleet.stations)
@@ -123,8 +117,6 @@ class Shard:
 
     async def _answer(self, asked: Call) -> Answered:
         match call := asked.call:
-            case msg.Admit():
-                answer = await self.submissions.answer(call, asked.crowded_s)
             case msg.Cancel():
                 answer = await self._cancel(call.key, call.by, call.until_s)
             case msg.AskRuns():
@@ -135,10 +127,7 @@ class Shard:
     async def _cancel(self, key: str, by: str, until_s: float) -> Answer:
         if key in self.jobs.controllers and self._host.now() < until_s:
             return answer_cancel(await self.jobs.cancel(key, by))
-        record = (await self.link.ask(Find(key))).record
-        if record is None or not record.ended:
-            raise Unavailable
-        return answer_cancel(record)
+        raise Unavailable
 
     def _reported(self, word: said.Reported) -> None:
         for report in word.telemetry.reports:

@@ -49,7 +49,7 @@ class Done(Message, frozen=True):
     """The witnesses' mark of the sequencer's latest write."""
 
 
-Result = Account | Done | Verdict | Outcome | Answered | admission.Result | Requests | None
+Result = Account | Done | Verdict | Outcome | Answered | Requests | None
 
 
 # From a shard, about a live job

@@ -23,7 +23,7 @@ class Outcome(Message, frozen=True):
 
 
 class Answered(Message, frozen=True):
-    """The answer for a client. If it is a refusal, that has been logged."""
+    """The answer for a client."""
 
     answer: Answer
 

@@ -33,6 +33,12 @@ class EtcdRecords:
     def get_many(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
         return self._read(lambda state: [state.get(key) for key in keys])
 
+    def get_applied(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
+        async def read(replica: Replica, _: float) -> list[Entry | None]:
+            return [replica.state.get(key) for key in keys]
+
+        return self._start(read, retry_on=Unavailable)
+
     def changed(self, prefix: Prefixes, since: int) -> Future[list[Entry]]:
         return self._read(lambda state: state.changed(prefix, since))
 

@@ -32,6 +32,7 @@ _LOOKS = 25
 _SIGNATURES: dict[str, tuple[Any, Any]] = {
     "get": (tuple[str], Entry | None),
     "get_many": (tuple[list[str]], list[Entry | None]),
+    "get_applied": (tuple[list[str]], list[Entry | None]),
     "changed": (tuple[Prefixes, int], list[Entry]),
     "scan": (tuple[str, str, int], list[Entry]),
     "commit": (tuple[dict[str, int], dict[str, bytes], list[str]], int | None),
@@ -93,6 +94,9 @@ class RecordsProxy:
 
     def get_many(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
         return self._call("get_many", keys)
+
+    def get_applied(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
+        return self._call("get_applied", keys)
 
     def changed(self, prefix: Prefixes, since: int) -> Future[list[Entry]]:
         return self._call("changed", prefix, since)

@@ -240,10 +240,10 @@ class PlannerQueue:
                 lost = None if is_exchange else LostPlan.of(request.job, plan)
             change = PlanChange(plan, proposal.moved)
             last_s = request.now_s + stale_s - self._lead.saving_s
-            if host.now() <= last_s:
-                await await_client()
             if commit:
                 await self._wait_for_unsaved(change, last_s)
+            if host.now() <= last_s:
+                await await_client()
             crossed = {node for new in change.plans for node in outages.crossing(new, request.now_s)}
             if crossed := crossed - request.avoid:
                 if will_be_out:  # On a second clash, avoid all nodes with outages, to save tries.

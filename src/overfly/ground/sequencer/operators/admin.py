@@ -24,7 +24,8 @@ from overfly.ground.network.messages import (
 from overfly.ground.network.tickets import Decisions
 from overfly.ground.records.schema import BACKED_UP, PAUSE, pause_of
 from overfly.ground.records.writer import FencedWriter
-from overfly.ground.sequencer.admission.admissions import Admissions
+from overfly.ground.sequencer.admission.first_plans import FirstPlans
+from overfly.ground.sequencer.admission.submissions import Submissions
 from overfly.ground.sequencer.booking.committer import Committer
 from overfly.ground.sequencer.booking.pass_schedule import PassSchedule
 from overfly.ground.sequencer.fleet_versions.versions import Versions
@@ -74,7 +75,8 @@ class Admin:
         incidents: IncidentLog,
         passes: PassSchedule,
         learning: Learning,
-        admissions: Admissions,
+        first_plans: FirstPlans,
+        submissions: Submissions,
         versions: Versions,
         denying: Denying,
         schedules: ScheduleBook,
@@ -89,7 +91,7 @@ class Admin:
         )
         self._overview = Answer(200)
         self._made_s = -math.inf
-        self._admissions, self._versions = admissions, versions
+        self._first_plans, self._submissions, self._versions = first_plans, submissions, versions
         self._denying, self._schedules, self._forecasts = denying, schedules, forecasts
         self._decisions = Decisions(writer.term)
         self.backed_up_s = 0.0
@@ -97,7 +99,7 @@ class Admin:
 
     def recover(self, pause: Entry | None, backed_up: Entry | None) -> None:
         """Begin with what earlier leaders were told."""
-        self._admissions.pause = pause_of(pause)
+        self._first_plans.pause = pause_of(pause)
         self.backed_up_s = codec.decode(backed_up.value, float) if backed_up else 0.0
 
     async def answer(self, message: OperatorMessage) -> Answer:
@@ -149,8 +151,10 @@ class Admin:
                 async with self._in_turn(change, _ADMISSION, ADMISSION_VERSION) as version:
                     pause = await self._set_pause(change.reason, change.by, version)
                 if pause is not None:  # Answer once the jobs that were being planned have been decided.
-                    await self._admissions.settled()
-                return Answer(200, body=json.encode(AdmissionStatus(pause, self._admissions.full_disks())))
+                    await self._submissions.settled()
+                return Answer(
+                    200, body=json.encode(AdmissionStatus(pause, self._first_plans.room.full_disks()))
+                )
 
     @asynccontextmanager
     async def _in_turn(
@@ -195,19 +199,19 @@ class Admin:
 
     async def _set_pause(self, reason: str | None, by: str, version: dict[str, bytes]) -> Pause | None:
         """Pause or resume admission, and return the pause that then holds."""
-        admissions, now_s = self._admissions, self._host.now()
-        pause = admissions.pause
+        plans, now_s = self._first_plans, self._host.now()
+        pause = plans.pause
         if reason == (pause.reason if pause else None):
             await self._writer.write(version)
         elif reason is None:
             await self._writer.enact(Act(now_s, by, "admission_resumed"), version, (PAUSE,))
-            pause = admissions.pause = None
+            pause = plans.pause = None
             self._host.log(AdmissionResumed(by))
         else:
             pause = Pause(by, pause.since_s if pause else now_s, reason)
             act = Act(now_s, by, "admission_paused", detail=reason)
             await self._writer.enact(act, version | {PAUSE: codec.encode(pause)})
-            admissions.pause = pause
+            plans.pause = pause
             self._host.log(AdmissionPaused(by, reason))
         return pause
 

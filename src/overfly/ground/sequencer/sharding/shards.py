@@ -11,10 +11,11 @@ from itertools import count
 from typing import TypeVar
 
 from overfly.ground.key_slots import shard_of
-from overfly.ground.stream.admission import Undecided
+from overfly.ground.stream.admission import Pace
 from overfly.ground.stream.link import Handlers, Link
 from overfly.ground.term import Term
 from overfly.model.codec import Message
+from overfly.model.future import Future
 from overfly.model.ports import Seat, ShardLoss, SiteHost
 from overfly.model.timeouts import HUNG_WALL_S, SILENT_WALL_S
 
@@ -30,17 +31,18 @@ class ShardLink(Link):
         super().__init__(term, self._pass_on, shards)
         self.number, self.epoch, self.seat = number, epoch, seat
         self._host, self._shards = host, shards
-        self.started_s = self.heard_s = host.now()
-        self.undecided_s = math.inf
-        """When its earliest submission began whose client may still be trying, as of the last heartbeat."""
+        self.started_s = host.now()
+        self.is_behind = False
+        self.answered: Future[None] = Future()
+        """It is resolved once the shard has answered a heartbeat, or never will."""
         self.stood_s = 0.0
         """How much time its clock of repeats has lost: see `network/repeat_clock.py`."""
-        self._tries, self._most_tries = 0, math.inf
-        """How many tries at submitting a job have come since then, and how many of them it may be given."""
         self.taken_s = -math.inf
         """It has taken in all that was sent to it before this time."""
         self.is_briefed = False
         """Whether it has been told all that is known of the fleet, and so must hear of every change."""
+        self.has_inherited = False
+        """Whether its inheritance is settled, so that it must be handed each job that is saved from now on."""
         self._silent_wall_s = 0.0
         self._held_back: list[Message] | None = None
         self.process = host.shards.summon(
@@ -56,24 +58,12 @@ class ShardLink(Link):
 
     def receive(self, message: Message) -> None:
         self._silent_wall_s = 0
-        if isinstance(message, Undecided):
-            is_behind = message.behind_s > SILENT_WALL_S * self._host.speed
-            self.taken_s = self._host.now() - message.behind_s
-            if self._tries > self._most_tries:
-                self._shards.on_lost_tries(self)
-            self._tries, self._most_tries = 0, 0 if is_behind else self._most_tries + 1
-            self.undecided_s, self.stood_s, self.heard_s = message.since_s, message.stood_s, self._host.now()
+        if isinstance(message, Pace):
+            self.is_behind = message.behind_s > SILENT_WALL_S * self._host.speed
+            self.taken_s, self.stood_s = self._host.now() - message.behind_s, message.stood_s
+            self.answered.resolve(None)
         else:
             super().receive(message)
-
-    def takes_try(self) -> bool:
-        """Count a try at submitting a job, and return whether to pass it on. Otherwise it is lost, and comes again.
-
-        Clients try until they are answered in time, and would so keep a shard behind for good. So one that is behind
-        gets no tries, and then one more with each heartbeat that it answers.
-        """
-        self._tries += 1
-        return self._tries <= self._most_tries
 
     def brief(self, so_far: Iterable[Message]) -> None:
         """Send `so_far`. Until `open`, the shard then gets only what is sent to its `process` directly."""
@@ -90,11 +80,13 @@ class ShardLink(Link):
     def close(self) -> None:
         self.process.end()
         super().close()
+        self.answered.resolve(None)
 
     def leave(self) -> None:
         """Close the stream, and leave the shard running for the next sequencer."""
         self.process.leave()
         super().close()
+        self.answered.resolve(None)
 
     def _pass_on(self, message: Message) -> None:
         if self._held_back is None:
@@ -114,7 +106,6 @@ class Shards(Handlers):
         self._owners: dict[int, ShardLink] = {}
         self._epochs = count(1)
         self.on_loss: Callable[[ShardLink, ShardLoss], None] = lambda owner, how: None
-        self.on_lost_tries: Callable[[ShardLink], None] = lambda owner: None
 
     def __iter__(self) -> Iterator[ShardLink]:
         return iter([self._owners[number] for number in sorted(self._owners)])
@@ -134,6 +125,12 @@ class Shards(Handlers):
         """Return a key's owner. As a request about that key arrives, this is the shard that has sent it."""
         return self._owners[shard_of(key, self.wanted)]
 
+    async def running(self, key: str) -> ShardLink:
+        """Return a key's owner once that runs, or once the term is over."""
+        while not (owner := self.of(key)).answered.done:
+            await owner.answered
+        return owner
+
     def divide(self, items: Iterable[_Item], key_of: Callable[[_Item], str]) -> dict[ShardLink, list[_Item]]:
         """Return `items` by the owners of their keys."""
         shares: dict[ShardLink, list[_Item]] = {}
@@ -150,10 +147,6 @@ class Shards(Handlers):
         for owner in self:
             if owner.is_open:
                 (owner.leave if self.are_spread else owner.close)()
-
-    @property
-    def undecided_s(self) -> float:
-        return min((owner.undecided_s for owner in self), default=math.inf)
 
     @property
     def taken_s(self) -> float:

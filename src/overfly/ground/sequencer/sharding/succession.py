@@ -6,19 +6,18 @@ keeps their controllers if the records agree. It inherits its other jobs as they
 A shard that has died, is frozen or stuck, or whose site is silent, is replaced:
 
 1. Its slots get a new owner and epoch. What is said to that owner is held back, so no report is lost.
-2. Its submissions lose their turns, and their clients are told to ask again.
-3. Each committed plan that it has not saved is taken back, together with those of the same change.
-4. The writes that it had asked for are finished, and the records name the new owner. So nobody resumes the old one.
-5. The new shard inherits the jobs.
+2. Each committed plan that it has not saved is taken back, together with those of the same change.
+3. The writes that it had asked for are finished, and the records name the new owner. So nobody resumes the old one.
+4. The new shard inherits the jobs.
 
 A shard is moved to another site in the same way. `journal/shards-at-several-sites.md` says why this is safe.
 """
 
-import math
+from collections.abc import Iterable
 from functools import partial
+from itertools import chain
 
 from overfly.ground.network.messages import Heartbeat
-from overfly.ground.sequencer.admission.admissions import Admissions
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.live_jobs import JOBS_PER_TURN, LiveJobs
 from overfly.ground.sequencer.sharding.seats import Seats
@@ -39,14 +38,15 @@ class Succession:
         shards: Shards,
         seats: Seats,
         jobs: LiveJobs,
-        admissions: Admissions,
+        submitted: Iterable[str],
     ) -> None:
+        """`submitted` has the keys of the open submissions."""
         self._host, self._state, self._shards, self._seats = host, state, shards, seats
-        self._jobs, self._admissions = jobs, admissions
+        self._jobs, self._submitted = jobs, submitted
         self._asked: dict[ShardLink, Future[said.Account]] = {}
         self._accounts: dict[ShardLink, said.Account] = {}
         self._has_begun = False
-        shards.on_loss, shards.on_lost_tries = self._replace, self._note_lost_tries
+        shards.on_loss = self._replace
 
     async def start(self, previous_term: int) -> None:
         """Call the shards that can be resumed, and start the others. None hears of the fleet or a job until `begin`."""
@@ -91,12 +91,12 @@ class Succession:
         may_have_shards = self._shards.are_spread and beat.station in self._state.fleet.sites
         if may_have_shards and (owner := self._seats.to_move_to(beat.station, self._is_idle)):
             if not self._is_idle(owner):
-                self._note_lost_tries(owner)
+                self._state.membership.first_tries.trouble(owner.seat.site)
             self._give_to_heir(owner, ShardMoved)
 
     def _is_idle(self, owner: ShardLink) -> bool:
-        is_unasked = owner.is_quiet and owner.undecided_s == math.inf
-        return is_unasked and not any(self._shards.of(key) is owner for key in self._jobs.saved)
+        keys = chain(self._jobs.saved, self._submitted)
+        return owner.is_quiet and not any(self._shards.of(key) is owner for key in keys)
 
     async def _watch(self) -> None:
         state = self._state
@@ -113,26 +113,19 @@ class Succession:
                     self._replace(owner, "stuck")
             await sleep(self._host, state.wall(BEAT_WALL_S))
 
-    def _note_lost_tries(self, owner: ShardLink) -> None:
-        """To the clients of a shard that was lost or behind, the time since it was heard was one without a leader."""
-        first_tries = self._state.membership.first_tries
-        first_tries.leaderless(min(owner.heard_s, owner.undecided_s))
-        first_tries.trouble(owner.seat.site)
-
     def _replace(self, lost: ShardLink, how: ShardLoss) -> None:
         if not lost.is_open:
             return
         self._host.log(ShardLost(*lost.for_log(), how))
         self._seats.avoid(lost.seat.site)
         if self._has_begun:
-            self._note_lost_tries(lost)
+            self._state.membership.first_tries.trouble(lost.seat.site)
         self._give_to_heir(lost, ShardReplaced)
 
     def _give_to_heir(self, old: ShardLink, event: type[ShardStarted]) -> None:
         """Start a shard in place of `old`, and log `event` once it has the jobs."""
         state = self._state
         heir = self._shards.start(old.number, state.term, self._seats.site_for(old.number))
-        heir.undecided_s = old.undecided_s
         if not self._has_begun:
             return old.close()
         heir.brief(state.so_far())
@@ -141,16 +134,14 @@ class Succession:
         state.term.spawn(partial(self._settle, heir, event))
 
     async def _settle(self, heir: ShardLink, event: type[ShardStarted]) -> None:
-        turns = self._admissions.abandon_turns(heir)
         await self._jobs.settle(heir)
-        for turn in turns:
-            turn.resolve(None)
         await self._hand_over(heir, event)
 
     async def _hand_over(self, owner: ShardLink, event: type[ShardStarted] | None = None) -> None:
         account = self._accounts.pop(owner, None)
         followed = {job.record.key: job for job in account.jobs} if account else {}
         jobs = {key: job for key, job in self._jobs.saved.items() if self._shards.of(key) is owner}
+        owner.has_inherited = True
         inherited = [
             job
             for key, job in jobs.items()

@@ -18,16 +18,16 @@
 import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
+from functools import partial
 
-from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.first_try import CLIENT_LISTENS_WALL_S
 from overfly.ground.network.messages import Admit, HungUp
 from overfly.ground.network.tickets import OVERTAKEN, Ticket
-from overfly.ground.stream.admission import Confirm, HeldUp, Wanted
-from overfly.ground.stream.link import Link
+from overfly.ground.records.writer import FencedWriter
+from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.model.calls.principal import Principal
 from overfly.model.errors import Unavailable
-from overfly.model.future import Future
+from overfly.model.future import Future, attempt
 from overfly.model.jobs.job import Answer, Job
 from overfly.model.jobs.job_format import fingerprint
 from overfly.model.ports import Clock
@@ -39,6 +39,7 @@ class _Try:
     key: str
     until_s: float
     """When its site stops waiting for the answer, or when its client hung up."""
+    answer: Future[Answer] = field(default_factory=Future)
 
 
 @dataclass
@@ -61,6 +62,8 @@ class Submission:
     shared_until_s: float
     """Until when another client of the job, which has heard no answer, may try again."""
     ticket: Ticket | None
+    on_try: Callable[[], None] = lambda: None
+    """It is called when a try begins or ceases to wait."""
     has_overlapped: bool = False
     refusal: Answer | None = None
     decided: Future[None] = field(default_factory=Future)
@@ -83,12 +86,12 @@ class Submissions:
     def __init__(
         self,
         clock: Clock,
-        state: FleetState,
-        link: Link,
+        state: FleetKeeper,
+        writer: FencedWriter,
         decide: Callable[[Submission, Admit], Awaitable[Answer]],
     ) -> None:
         """`decide` admits or refuses a job, given its latest try."""
-        self._clock, self._state, self._link, self._decide = clock, state, link, decide
+        self._clock, self._state, self._writer, self._decide = clock, state, writer, decide
         self.open: dict[str, Submission] = {}
         """By key: the submissions that are being decided, or whose client may try again."""
         self._displaced: dict[tuple[str, str, str], Submission] = {}
@@ -98,27 +101,38 @@ class Submissions:
         self._refused_s = self._clock.now()
         """When any job was last refused.
 
-        It starts at this shard's start, since an earlier one may have refused one.
+        It starts with the term, since an earlier leader may have refused one.
         """
         self._tries: dict[tuple[str, str], _Try] = {}
         """The tries that have no answer yet, by their site and call."""
+        state.term.ended.when_done(self._give_up)
 
-    async def answer(self, request: Admit, crowded_s: float) -> Answer:
+    def answer(self, request: Admit, crowded_s: float) -> Future[Answer]:
         """Answer one try, which a site has passed on. Busy sites have turned its job away for `crowded_s`."""
         call = request.caller, request.call_id
         waiting = self._tries[call] = _Try(request.job.key, request.until_s)
-        try:
-            return await self._answer(request, waiting, crowded_s)
-        finally:
-            self._tries.pop(call, None)
+        waiting.answer.when_done(lambda: self._forget_try(call))
+        return attempt(self._answer(request, waiting, crowded_s), waiting.answer)
 
     def hung_up(self, word: HungUp) -> None:
         if (waiting := self._tries.get((word.caller, word.call_id))) and waiting.key in self.open:
             waiting.until_s = min(waiting.until_s, self._clock.now())
-            self._say_wanted(self.open[waiting.key])
+            self.open[waiting.key].on_try()
 
-    def _say_wanted(self, submission: Submission) -> None:
-        self._link.send(Wanted(submission.job.key, submission.wanted_until_s))
+    def is_deciding(self, key: str) -> bool:
+        return key in self.open and not self.open[key].decided.done
+
+    async def settled(self) -> None:
+        """Wait until every submission that is open now has been decided."""
+        for submission in list(self.open.values()):
+            await submission.decided
+
+    def _forget_try(self, call: tuple[str, str]) -> None:
+        self._tries.pop(call, None)
+
+    def _give_up(self) -> None:
+        for waiting in list(self._tries.values()):
+            waiting.answer.fail(Unavailable("the term is over"))
 
     async def _answer(self, request: Admit, waiting: _Try, crowded_s: float) -> Answer:
         job, received_s, who, site = request.job, request.received_s, request.who, request.caller
@@ -142,11 +156,11 @@ class Submissions:
             if is_again:
                 self._note_retry(earlier, site, received_s)
                 earlier.tries = [*(one for one in earlier.tries if one.until_s > received_s), waiting]
-                self._say_wanted(earlier)
+                earlier.on_try()
             await earlier.decided
             if is_again and earlier.refusal:
                 # This try may have come after another leader admitted the job.
-                await self._link.ask(Confirm())
+                await self._writer.check()
                 return earlier.refusal
         if self._displaced:
             self._displaced.pop(_identity(job, who), None)
@@ -163,31 +177,45 @@ class Submissions:
             shared_until_s,
             request.ticket,
         )
-        may_come_again = True
+        close = partial(self._close, submission, this_try, came_promptly=came_promptly)
         try:
             if was_held_up and received_s < self._refused_s:
                 raise Unavailable
             answer = await self._decide(submission, request)
-            if answer.code == 409:
-                submission.refusal, self._refused_s = answer, self._clock.now()
-            was_unheard = submission.refusal is not None and not self._is_listening(received_s)
-            may_come_again = answer.code in (503, OVERTAKEN) or was_unheard
-            return answer
-        finally:
-            first_tries, now_s = self._state.membership.first_tries, self._clock.now()
-            if may_come_again and came_promptly:
-                self._seen.add(this_try)
-                self._clock.at(now_s + first_tries.retry_s, lambda: self._seen.discard(this_try))
-            elif may_come_again:
-                self._clock.at(now_s, lambda: self._link.send(HeldUp(site)))
-            knows_first_try = first_s < received_s or came_promptly
-            forget_s = now_s + first_tries.retry_s if may_come_again and knows_first_try else now_s
-            if submission.has_overlapped:
-                submission.shared_until_s = max(shared_until_s, forget_s)
-            if submission.refusal:
-                forget_s = max(forget_s, shared_until_s)
-            self._clock.at(now_s, lambda: submission.decided.resolve(None))
-            self._clock.at(forget_s, lambda: self._forget(submission))
+        except Exception:  # Not `finally`, which also runs when an ended term is collected as garbage.
+            close(may_come_again=True)
+            raise
+        if answer.code == 409:
+            submission.refusal, self._refused_s = answer, self._clock.now()
+        was_unheard = submission.refusal is not None and not self._is_listening(received_s)
+        close(may_come_again=answer.code in (503, OVERTAKEN) or was_unheard)
+        return answer
+
+    def _close(
+        self,
+        submission: Submission,
+        this_try: tuple[str, str, float],
+        *,
+        came_promptly: bool,
+        may_come_again: bool,
+    ) -> None:
+        """Let the tries go on that wait for a submission, and remember it for as long as another may come."""
+        (_, site, received_s), shared_until_s = this_try, submission.shared_until_s
+        membership, now_s = self._state.membership, self._clock.now()
+        at, retry_s = partial(self._state.term.at, self._clock), membership.first_tries.retry_s
+        if may_come_again and came_promptly:
+            self._seen.add(this_try)
+            at(now_s + retry_s, lambda: self._seen.discard(this_try))
+        elif may_come_again:
+            at(now_s, lambda: membership.missed(site))
+        knows_first_try = submission.first_s < received_s or came_promptly
+        forget_s = now_s + retry_s if may_come_again and knows_first_try else now_s
+        if submission.has_overlapped:
+            submission.shared_until_s = max(shared_until_s, forget_s)
+        if submission.refusal:
+            forget_s = max(forget_s, shared_until_s)
+        self._clock.at(now_s, partial(submission.decided.resolve, None))
+        at(forget_s, lambda: self._forget(submission))
 
     @property
     def undecided_s(self) -> float:

@@ -18,7 +18,7 @@ from overfly.ground.network.turned_away import mark_of
 from overfly.model.calls.confirming import HEADER, WAITED, confirming
 from overfly.model.errors import NoAnswer
 from overfly.model.future import Future, spawn
-from overfly.model.jobs.job import Answer, Grant
+from overfly.model.jobs.job import Answer, Credit, Grant
 from tests.api.test_api import RECORD, EchoService, on_any_machine, with_api  # noqa: F401
 
 
@@ -158,7 +158,7 @@ def test_tries_beyond_the_leaders_credits_never_reach_the_site(monkeypatch: pyte
                 assert GRANT not in response.headers
                 return response.status
 
-        service.answer = Answer(201, RECORD, grant=Grant(0, 0, patience=0.5))
+        service.answer = Answer(201, RECORD, grant=Grant(Credit(0), Credit(0), patience=0.5))
         assert [await order() for _ in range(10)] == [201, 201, *[503] * 8], "one in a round needs no credit"
         assert len(service.asked) == 2
         assert [await order(priority="urgent"), await order(deadline_s=150)] == [201, 201]

@@ -5,8 +5,8 @@ from pathlib import Path
 import pytest
 
 from overfly.dtn.custody import Custody
-from overfly.ground.sequencer.admission.intake import Intake
 from overfly.ground.sequencer.admission.limits import Busy
+from overfly.ground.sequencer.admission.queue import AdmissionQueue
 from overfly.model.fleets.variation import Variation
 from overfly.model.messaging.bundles import DataBundle
 from tests.simulation.stage import Stage, chain, job
@@ -23,7 +23,7 @@ def test_a_job_keeps_its_first_try_though_another_is_tried_under_its_key(
     stage.until("booked")
     first_s = stage.now_s
     with monkeypatch.context() as patch:
-        patch.setattr(Intake, "place", full)
+        patch.setattr(AdmissionQueue, "place", full)
         for one in [chain(), chain(deadline_s=9000)] * 10:
             assert submit(stage, one, waited_s=None).code == 503
             stage.run(200)

@@ -411,7 +411,7 @@ def _memory(machine: Machine, away: set[str]) -> dict[str, object]:
         usage = core.leader.sequencer.jobs.usage
         memory["use of quotas"] = [owner for owner in usage.jobs if usage.jobs[owner] or usage.data_mb[owner]]
         memory["use of shares"] = [*usage._own, *usage._all, *usage._captures]
-        memory["places in the queue"] = core.leader.sequencer.intake._all.of_sender
+        memory["places in the queue"] = core.leader.sequencer.queue._all.of_sender
         memory["held jobs"] = [key for shard in shards for key in shard.jobs._movable.held]
     return memory
 

@@ -90,10 +90,10 @@ class Leader:
             self._turned_away.add(
                 {mark: now_s - request.received_s}, now_s, self.state.membership.first_tries.retry_s
             )
-        grant = self.sequencer.intake.grant(
+        grant = self.sequencer.queue.grant(
             request.caller, request.who, is_urgent=request.job.priority == "urgent"
         )
-        return replace(answer, grant=grant)
+        return replace(answer, grant=replace(grant, awaited=self.sequencer.submissions.awaited()))
 
     async def _cancel(self, request: msg.Cancel) -> Answer:
         try:

@@ -122,7 +122,7 @@ class SiteCore(StationCore):
         """How long the oldest request has waited for a planner, here or by asking again and again."""
         if self.leader is None:
             return 0
-        return max(self.leader.sequencer.planners.backlog_s, self.leader.sequencer.intake.backlog_s)
+        return max(self.leader.sequencer.planners.backlog_s, self.leader.sequencer.queue.backlog_s)
 
     @property
     def nodes_down(self) -> int:

@@ -112,7 +112,7 @@ class _Paced:
         """Pass a job to the site. Return False, without an answer, if it gets no credit or no turn."""
         sender, waited = scope["holder"].owner, waited_wall_s(Headers(scope=scope)) or 0
         if not self._credits.take(
-            sender, is_urgent=head.is_urgent, waited_wall_s=waited, deadline_s=head.deadline_s
+            sender, head.key or "", is_urgent=head.is_urgent, waited_wall_s=waited, deadline_s=head.deadline_s
         ):
             return False
         holds_credit = True

@@ -1,6 +1,7 @@
-"""Lets coroutines of one node do something one at a time, in the order in which they ask."""
+"""Lets coroutines of one node do something one or a few at a time, in the order in which they ask."""
 
-from collections.abc import AsyncIterator
+from collections import deque
+from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from functools import partial
 
@@ -23,3 +24,31 @@ class Mutex:
             yield
         finally:
             self._clock.at(self._clock.now(), partial(done.resolve, None))
+
+
+class Semaphore:
+    """Lets some through at a time: urgent requests first, and each kind in the order in which they came."""
+
+    def __init__(self, clock: Clock, at_once: Callable[[], int] = lambda: 1) -> None:
+        self._clock, self._at_once = clock, at_once
+        self.running = 0
+        self._urgent, self._others = deque[Future[None]](), deque[Future[None]]()
+
+    async def enter(self, *, is_urgent: bool = False) -> None:
+        if self.running < self._at_once() and not (self._urgent or self._others):
+            self.running += 1
+        else:
+            (self._urgent if is_urgent else self._others).append(turn := Future[None]())
+            await turn
+
+    def leave(self) -> None:
+        self.running -= 1
+        while (waiting := self._urgent or self._others) and self.running < self._at_once():
+            self.running += 1
+            self._clock.at(self._clock.now(), partial(waiting.popleft().resolve, None))
+
+    async def __aenter__(self) -> None:
+        await self.enter()
+
+    async def __aexit__(self, *_: object) -> None:
+        self.leave()

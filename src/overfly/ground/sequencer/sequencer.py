@@ -29,8 +29,8 @@ from overfly.ground.records.schema import (
 from overfly.ground.records.writer import FencedWriter
 from overfly.ground.sequencer.admission.admissions import Admissions
 from overfly.ground.sequencer.admission.first_plans import FirstPlans
-from overfly.ground.sequencer.admission.intake import Intake
 from overfly.ground.sequencer.admission.limits import AnalystLimits
+from overfly.ground.sequencer.admission.queue import AdmissionQueue
 from overfly.ground.sequencer.admission.quotes import Quotes
 from overfly.ground.sequencer.admission.submissions import Submissions
 from overfly.ground.sequencer.booking.committer import Committer
@@ -129,11 +129,11 @@ class Sequencer:
         self._exchanges = exchanges = Exchanges(host, state, planners, jobs)
         self._repairs = Repairs(host, state, shards, committer, planners, jobs, exchanges)
         self.first_plans = plans = FirstPlans(host, state, committer, planners, jobs, exchanges)
-        limits = AnalystLimits(host, state.fleet, jobs.usage, state.orbits.sky, lambda: planners.at_once)
-        self.intake = intake = Intake(state, planners, limits)
-        admissions = Admissions(host, state, shards, registry, writer, jobs, plans, limits, intake)
+        limits = AnalystLimits(host, state.fleet, jobs.usage, state.orbits.sky)
+        self.queue = queue = AdmissionQueue(host, state, planners)
+        admissions = Admissions(host, state, shards, registry, writer, jobs, plans, limits, queue)
         self.submissions = submissions = Submissions(host, state, writer, admissions.decide)
-        self._quotes = Quotes(host, state, writer, committer, jobs, plans, limits, intake)
+        self._quotes = Quotes(host, state, writer, committer, jobs, plans, limits, queue)
         fence = OrderFence(state, writer)
         self._outlet = Outlet(host, shards, fence)
         self.reports = JobReports(site, state, shards, jobs, uplinks, fence, submissions.is_deciding)

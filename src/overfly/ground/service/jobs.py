@@ -35,7 +35,7 @@ from overfly.model.errors import InputError, Unavailable
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.jobs.expiry import DELETED
 from overfly.model.jobs.history import JobHistory
-from overfly.model.jobs.job import Answer, Grant, Job, JobRecord, Quote
+from overfly.model.jobs.job import Answer, Credit, Grant, Job, JobRecord, Quote
 from overfly.model.jobs.job_format import job_for_any_fleet, parse_job
 from overfly.model.jobs.rehearsal import Rehearsed
 from overfly.model.messaging.messages import Run
@@ -45,7 +45,7 @@ from overfly.model.timeouts import BEAT_WALL_S, HUNG_WALL_S, LEADER_WALL_S, ROUN
 DATED_WALL_S = HUNG_WALL_S
 """The wait for a job that is made from dates. Its client's next try makes another, which would be planned anew."""
 _PLAIN = ThisTry()
-_NO_ROOM = Grant(0, 0, math.inf)
+_NO_ROOM = Grant(Credit(0), Credit(0), math.inf)
 
 
 @dataclass(eq=False)
@@ -102,7 +102,7 @@ class JobService:
             return await self._ask_leader(job, who, is_waiting, this_try, received_s)
         is_urgent, waited_wall_s, answer = job.priority == "urgent", this_try.waited_wall_s or 0, UNSURE
         if not self._credits.take(
-            who.owner, is_urgent=is_urgent, waited_wall_s=waited_wall_s, deadline_s=job.deadline_s
+            who.owner, job.key, is_urgent=is_urgent, waited_wall_s=waited_wall_s, deadline_s=job.deadline_s
         ):
             self._note_turned_away([mark_of(who.owner, job.key)], this_try.queued_s)
             return BUSY

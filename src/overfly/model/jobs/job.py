@@ -235,15 +235,23 @@ class ErrorBody(Struct, frozen=True, omit_defaults=True):
     """With a refusal: true if a limit, other jobs or an outage may be the cause, so that it may be admitted later."""
 
 
+class Credit(Extensible, frozen=True, array_like=True):
+    tries: int
+    """How many more tries the leader has room for."""
+    senior_wall_s: float = math.inf
+    """One more may come, of a job that has waited longer than this."""
+
+
 class Grant(Extensible, frozen=True, array_like=True):
     """The credits that the leader gives a site with its answer to a submission: see `service/credits.py`."""
 
-    shared: int
-    """How many more tries the leader has room for."""
-    own: int
-    """How many more it would take from the same sender."""
+    shared: Credit
+    own: Credit
+    """What the leader would take from the same sender."""
     patience: float
     """For how many wall seconds a routine job is turned away, for each second of its deadline, before it is refused."""
+    awaited: tuple[int, ...] = ()
+    """The marks of the jobs that have a place, and may need another try to hear their answers."""
 
 
 class Answer(Extensible, frozen=True):

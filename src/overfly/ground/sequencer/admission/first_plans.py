@@ -76,6 +76,7 @@ class FirstPlans:
         request: MakeRequest,
         is_wanted: Callable[[], bool] = lambda: True,
         next_try: Callable[[], Awaitable[None]] | None = None,
+        since_s: float = math.inf,
     ) -> PlanChange | Refusal:
         if refusal := await refusal_unplanned(job, self._state.fleet, start_s, self._host):
             return refusal
@@ -83,6 +84,7 @@ class FirstPlans:
             priority,
             job,
             request,
+            since_s=since_s,
             propose=self._exchanges.proposer_for(job),
             is_wanted=is_wanted,
             next_try=next_try,

@@ -1,30 +1,22 @@
-"""Holds each analyst to their token's quota, to a fair share of the fleet, and to a fair share of the planners.
+"""Holds each analyst to their token's quota, and to a fair share of the fleet.
 
 Only the leader admits jobs, and `usage.py` has its totals. A job counts against the quota from the moment
 that it passes the check, so requests that are planned side by side cannot exceed it together.
-
-An analyst's requests wait in a queue of their own, and only some at a time go on to the planners' queue.
-The analysts who have any waiting share the workers equally, but for a few that are left to the next one.
-So a flood delays only its sender.
 """
 
-from collections import Counter, deque
-from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import asynccontextmanager
-from functools import partial
+from collections import Counter
+from collections.abc import Awaitable, Callable
 
 from overfly.ground.sequencer.admission.fair_share import FairShare
 from overfly.ground.sequencer.admission.usage import Usage
+from overfly.ground.sequencer.mutex import Semaphore
 from overfly.model.calls.principal import Principal, Quota
 from overfly.model.fleets.fleet import Fleet
-from overfly.model.future import Future
 from overfly.model.jobs.job import Answer, Job, Limit
 from overfly.model.ports import Clock, next_turn
 from overfly.orbits.light import start_in_turns
 from overfly.orbits.sky import Sky
 
-PLANNED_AT_ONCE = 2
-"""How many of one analyst's jobs can always be planned at once. A leader plans at least twice as many in all."""
 _TALLIES_PER_TURN = 10
 MAX_DRY_RUNS = 2
 """How many of one analyst's dry runs may be waiting or being planned."""
@@ -40,68 +32,22 @@ class Busy(Exception):
     """A request would wait too long for a planner."""
 
 
-class _Queue:
-    """A semaphore that lets urgent requests through first, and each kind in the order in which they came."""
-
-    def __init__(self, clock: Clock, at_once: Callable[[], int] = lambda: 1) -> None:
-        self._clock, self._at_once = clock, at_once
-        self.running = 0
-        self._urgent, self._others = deque[Future[None]](), deque[Future[None]]()
-
-    async def enter(self, *, is_urgent: bool = False) -> None:
-        if self.running < self._at_once() and not (self._urgent or self._others):
-            self.running += 1
-        else:
-            (self._urgent if is_urgent else self._others).append(turn := Future[None]())
-            await turn
-
-    def leave(self) -> None:
-        self.running -= 1
-        while (waiting := self._urgent or self._others) and self.running < self._at_once():
-            self.running += 1
-            self._clock.at(self._clock.now(), partial(waiting.popleft().resolve, None))
-
-    async def __aenter__(self) -> None:
-        await self.enter()
-
-    async def __aexit__(self, *_: object) -> None:
-        self.leave()
-
-
 class AnalystLimits:
-    def __init__(
-        self, clock: Clock, fleet: Fleet, usage: Usage, sky: Sky, workers: Callable[[], int]
-    ) -> None:
-        self._clock, self._fleet, self._usage, self._workers = clock, fleet, usage, workers
+    def __init__(self, clock: Clock, fleet: Fleet, usage: Usage, sky: Sky) -> None:
+        self._clock, self._fleet, self._usage = clock, fleet, usage
         self._sky, self._fair_share = sky, FairShare(fleet, usage, sky)
-        self._queues: dict[str, _Queue] = {}
-        """The queue of each analyst who has a submission without an answer."""
         self._open_dry_runs = Counter[str]()
-        self._dry_runs, self._checks = _Queue(clock), _Queue(clock)
-
-    def planned_at_once(self) -> int:
-        """Return how many of one analyst's jobs may be planned at once just now."""
-        return max(PLANNED_AT_ONCE, (self._workers() - PLANNED_AT_ONCE) // max(1, len(self._queues)))
-
-    @asynccontextmanager
-    async def turn(self, who: Principal, key: str, *, is_urgent: bool) -> AsyncIterator[None]:
-        """Wait in the analyst's own queue, and keep a turn in it. An operator has no queue."""
-        if who.quota is not None:
-            queue = self._queues.setdefault(who.owner, _Queue(self._clock, self.planned_at_once))
-            await queue.enter(is_urgent=is_urgent)
-        yield
-        if not self._usage.has_plan(key):
-            self._usage.discount(key)
-        if who.quota is not None:
-            queue.leave()
-            if not queue.running:
-                del self._queues[who.owner]
+        self._dry_runs, self._checks = Semaphore(clock), Semaphore(clock)
 
     async def count(self, who: Principal, job: Job, start_s: float) -> None:
-        """Count a job against its analyst's quota, or raise `OverLimit`. If its turn brings no plan, that is undone."""
+        """Count a job against its analyst's quota, or raise `OverLimit`."""
         if who.quota is not None:
             await self._check(who.owner, who.quota, job, start_s)
             self._usage.count(who.owner, job)
+
+    def discount_unless_planned(self, key: str) -> None:
+        if not self._usage.has_plan(key):
+            self._usage.discount(key)
 
     async def dry_run(
         self,

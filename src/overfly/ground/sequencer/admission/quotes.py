@@ -7,8 +7,8 @@ from overfly.ground.network.calls import BUSY, TOO_SLOW
 from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.ground.sequencer.admission.dry_runs import DryRuns
 from overfly.ground.sequencer.admission.first_plans import FirstPlans
-from overfly.ground.sequencer.admission.intake import Intake
 from overfly.ground.sequencer.admission.limits import AnalystLimits, Busy, OverLimit
+from overfly.ground.sequencer.admission.queue import AdmissionQueue
 from overfly.ground.sequencer.admission.rehearsals import Outset, Rehearsals
 from overfly.ground.sequencer.booking.committer import Committer
 from overfly.ground.sequencer.booking.triage import Priority
@@ -35,10 +35,10 @@ class Quotes:
         jobs: LiveJobs,
         plans: FirstPlans,
         limits: AnalystLimits,
-        intake: Intake,
+        queue: AdmissionQueue,
     ) -> None:
         self._host, self._state, self._writer, self._committer = host, state, writer, committer
-        self._plans, self._limits, self._intake = plans, limits, intake
+        self._plans, self._limits, self._queue = plans, limits, queue
         self._dry_runs, self._tries = 0, DryRuns(host, state)
         self._rehearsals = Rehearsals(host, state, jobs)
 
@@ -62,7 +62,7 @@ class Quotes:
         try:
             self._plans.check_open()
             self._plans.room.check(job)
-            with self._intake.place(who, received_s):
+            with self._queue.place(who, received_s):
                 return await self._limits.dry_run(
                     who, job, submitted_s, partial(self._quote, job, submitted_s, outset), usage
                 )

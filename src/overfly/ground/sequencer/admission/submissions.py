@@ -13,16 +13,19 @@
 - A try whose ticket is older than a refusal of its key is not planned either: see `network/tickets.py`. Its site
   sends it again, and the time for which it had waited here shows no trouble.
 - A job's plan is committed only while one of its tries is waiting, and is not made once its client has clearly left.
+  A plan that is ready between two tries is kept for the next, which needs no credit.
 """
 
 import math
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import takewhile
 
 from overfly.ground.network.first_try import CLIENT_LISTENS_WALL_S
 from overfly.ground.network.messages import Admit, HungUp
 from overfly.ground.network.tickets import OVERTAKEN, Ticket
+from overfly.ground.network.turned_away import mark_of
 from overfly.ground.records.writer import FencedWriter
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.model.calls.principal import Principal
@@ -31,7 +34,7 @@ from overfly.model.future import Future, attempt
 from overfly.model.jobs.job import Answer, Job
 from overfly.model.jobs.job_format import fingerprint
 from overfly.model.ports import Clock
-from overfly.model.timeouts import LEADER_WALL_S
+from overfly.model.timeouts import CALL_WALL_S, LEADER_WALL_S
 
 
 @dataclass
@@ -94,6 +97,8 @@ class Submissions:
         self._clock, self._state, self._writer, self._decide = clock, state, writer, decide
         self.open: dict[str, Submission] = {}
         """By key: the submissions that are being decided, or whose client may try again."""
+        self._deciding: dict[str, tuple[float, int]] = {}
+        """By key, the oldest first: since when each submission is being decided, and its mark."""
         self._displaced: dict[tuple[str, str, str], Submission] = {}
         """Those whose client may try again, but under whose key another job or sender has been tried since."""
         self._seen: set[tuple[str, str, float]] = set()
@@ -120,7 +125,12 @@ class Submissions:
             self.open[waiting.key].on_try()
 
     def is_deciding(self, key: str) -> bool:
-        return key in self.open and not self.open[key].decided.done
+        return key in self._deciding
+
+    def awaited(self) -> tuple[int, ...]:
+        """Return the marks of the submissions that take so long that they may outlast a try."""
+        before_s = self._clock.now() - self._state.wall(CALL_WALL_S)
+        return tuple(mark for _, mark in takewhile(lambda it: it[0] < before_s, self._deciding.values()))
 
     async def settled(self) -> None:
         """Wait until every submission that is open now has been decided."""
@@ -177,6 +187,7 @@ class Submissions:
             shared_until_s,
             request.ticket,
         )
+        self._deciding[job.key] = self._clock.now(), mark_of(who.owner, job.key)
         close = partial(self._close, submission, this_try, came_promptly=came_promptly)
         try:
             if was_held_up and received_s < self._refused_s:
@@ -203,6 +214,7 @@ class Submissions:
         (_, site, received_s), shared_until_s = this_try, submission.shared_until_s
         membership, now_s = self._state.membership, self._clock.now()
         at, retry_s = partial(self._state.term.at, self._clock), membership.first_tries.retry_s
+        del self._deciding[submission.job.key]
         if may_come_again and came_promptly:
             self._seen.add(this_try)
             at(now_s + retry_s, lambda: self._seen.discard(this_try))

@@ -76,7 +76,7 @@ class PlannerQueue:
         self._unsent: dict[str, _Unsent] = {}
         self._lead = LeadTime(state)
         self._right_of_way: list[Future[None]] = []
-        """For each slow repair that new jobs must wait for, when it is over."""
+        """For each request that keeps losing conflicts, so that new jobs must wait for it: when that is over."""
 
     @property
     def at_once(self) -> int:
@@ -105,6 +105,7 @@ class PlannerQueue:
         by_s: float = math.inf,
         *,
         slack_s: float = 0,
+        since_s: float = math.inf,
         may_overbook: bool = True,
         propose: Propose | None = None,
         is_wanted: Callable[[], bool] = lambda: True,
@@ -120,7 +121,7 @@ class PlannerQueue:
 
         Jobs that make way are sent their new plans, as is the job of an `EXCHANGE`. All are saved in one write.
         """
-        await (turn := self.triage.queue(priority, job, slack_s)).begun
+        await (turn := self.triage.queue(priority, job, slack_s, since_s)).begun
         self._began_s.append(began_s := self._host.now())
         over: Future[None] = Future()
 
@@ -128,6 +129,7 @@ class PlannerQueue:
             """Lend the worker out meanwhile. That time is no part of the turn's."""
             nonlocal began_s
             if next_try and not is_wanted():
+                self._end_right_of_way(over)
                 self._began_s.remove(began_s)
                 left_s = self._host.now()
                 try:
@@ -152,9 +154,12 @@ class PlannerQueue:
             self._began_s.remove(began_s)
             self._note_turn(self._host.now() - began_s)
             self.triage.end(turn)
-            if over in self._right_of_way:
-                self._right_of_way = [other for other in self._right_of_way if other is not over]
-                self._host.at(self._host.now(), partial(over.resolve, None))
+            self._end_right_of_way(over)
+
+    def _end_right_of_way(self, over: Future[None]) -> None:
+        if over in self._right_of_way:
+            self._right_of_way = [other for other in self._right_of_way if other is not over]
+            self._host.at(self._host.now(), partial(over.resolve, None))
 
     def note_saved(self, job: str) -> None:
         """Note that a job's new plan has been saved, so its commands are being sent.
@@ -200,8 +205,9 @@ class PlannerQueue:
         lost: LostPlan | None = None
         planning_s, is_exchange = 0.0, kind[0] == Priority.EXCHANGE
         is_repair, conflicts, was_held_up = kind[0] == Priority.REPAIR, 0, False
+        is_new, losses = kind[0] in (Priority.URGENT, Priority.ROUTINE), 0
         for _ in range(_EXCHANGE_TRIES if is_exchange else self._policy.max_tries):
-            while self._right_of_way and commit and not is_repair:
+            while self._right_of_way and self._right_of_way[0] is not over and commit and not is_repair:
                 await self.triage.give_way(self._right_of_way[0])
             await await_client()
             if not self._state.term.is_open:
@@ -274,6 +280,10 @@ class PlannerQueue:
                 if not is_repair:
                     return Refusal(Obstacle.OVERTAKEN, retry_after_s=planning_s)
                 self._right_of_way.append(over)
+            elif is_new and (losses := losses + 1) == self._policy.max_tries // 2:
+                self._right_of_way.append(
+                    over
+                )  # It would otherwise lose its place to the jobs that came after it.
         raise Unavailable("the planners could not keep up")
 
     async def _wait_for_unsaved(self, change: PlanChange, last_s: float) -> None:

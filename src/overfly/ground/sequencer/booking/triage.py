@@ -3,6 +3,7 @@
 - Repairs go first, and those with the least slack ahead of the rest.
 - The other requests keep a share of the workers, so a mass failure slows admission and does not stop it.
   Urgent jobs have the first claim to that share.
+- Of new jobs of one priority, that whose client has asked for longest goes first, unless another's try is running out.
 - Plans for places near each other want the same links and processors. If they are made side by side, all but the first
   may be lost. So a repair waits while several such *rivals* are being planned, and one for another place goes ahead.
 
@@ -49,6 +50,8 @@ class Turn:
     """The job's first target, on the unit sphere."""
     came_s: float
     rank_s: float
+    since_s: float
+    """When its client began to ask."""
     begun: Future[None] = field(default_factory=Future)
 
     @property
@@ -69,7 +72,7 @@ class Triage:
         """The repairs that are running, but for slow ones, which would hold up their places for too long."""
         self._throttle, self._lent = Throttle(host), 0
         self._giving_way = 0
-        """How many new jobs have a turn, but wait for a slow repair. Other repairs may use those turns meanwhile."""
+        """How many new jobs have a turn, but give way to another. Repairs may use those turns meanwhile."""
 
     @property
     def at_once(self) -> int:
@@ -90,12 +93,12 @@ class Triage:
         now_s = self._host.now()
         return now_s - min((turn.came_s for turn in (*self._repairs, *self._others)), default=now_s)
 
-    def queue(self, priority: Priority, job: Job, slack_s: float = 0) -> Turn:
+    def queue(self, priority: Priority, job: Job, slack_s: float = 0, since_s: float = math.inf) -> Turn:
         """Return a request's turn, which may have begun already. `slack_s` is how much time a repair has to spare."""
         policy, now_s = self._policy, self._host.now()
         delay_s = self._state.wall(policy.delays_wall_s[min(priority, Priority.DRY_RUN)])
         delay_s += policy.slack_share * min(slack_s, policy.ample_slack_s)
-        turn = Turn(priority, _place_of(job), now_s, now_s + delay_s)
+        turn = Turn(priority, _place_of(job), now_s, now_s + delay_s, min(since_s, now_s))
         insort(self._repairs if turn.is_repair else self._others, turn, key=lambda turn: turn.rank_s)
         self._hand_out(turn)
         return turn
@@ -164,17 +167,23 @@ class Triage:
     def _next(self) -> Turn | None:
         if (free := self.at_once + self._lent - len(self._running)) + self._giving_way <= 0:
             return None
-        other = self._others[0] if self._others and free > 0 else None
+        other = self._senior(self._others[0]) if self._others and free > 0 else None
         running, kept = (
             Counter(turn.priority for turn in self._running),
             self._policy.admission_share * self.at_once,
         )
         urgent = next((turn for turn in self._others if turn.priority == Priority.URGENT), None)
         if other and urgent and running[Priority.URGENT] < kept:
-            return urgent
+            return self._senior(urgent)
         if other and running.total() - running[Priority.REPAIR] < kept:
             return other
         return next(filter(self._has_few_rivals, islice(self._repairs, _LOOKED_AT)), other)
+
+    def _senior(self, first: Turn) -> Turn:
+        """Return who goes in place of the `first` by rank."""
+        if self._host.now() > first.came_s + self._state.wall(self._policy.wait_wall_s):
+            return first
+        return min((it for it in self._others if it.priority == first.priority), key=lambda it: it.since_s)
 
     def _has_few_rivals(self, turn: Turn) -> bool:
         return (

@@ -224,6 +224,19 @@ def test_a_control_site_is_an_excuse_only_if_the_job_had_to_wait_for_it(draft: D
     draft.passes()
 
 
+@pytest.mark.parametrize(
+    ("booked_s", "struck_s", "is_excused"), [(10.5, 15, False), (80, 15, True), (80, 140, False)]
+)
+def test_a_site_is_an_excuse_while_an_admitted_job_waits_for_its_shard(
+    draft: Draft, booked_s: float, struck_s: float, is_excused: bool
+) -> None:
+    make_late(draft)
+    draft.event("booked")["t"] = booked_s
+    draft.fault(struck_s, "pause", "gamma", 60)
+    blame(draft, 150, "gamma", "plan_broken")
+    draft.passes() if is_excused else draft.breaks(Rule.LATE, NO_OVERLAP)
+
+
 def test_a_job_that_is_admitted_only_after_its_deadline_may_be_named_then(draft: Draft) -> None:
     make_late(draft)
     draft.postpone(5, 1000)

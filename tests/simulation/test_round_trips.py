@@ -66,6 +66,16 @@ def test_no_answer_waits_for_a_shard(tmp_path: Path) -> None:
     assert stage.until("delivered", job="b")
 
 
+def test_no_plan_is_committed_for_a_shard_that_has_fallen_silent(tmp_path: Path) -> None:
+    stage = Services(tmp_path, policy=THREE)
+    stage.strike_shard(owner(stage, "b"), 2000)
+    stage.run(120)
+    assert outcomes(stage.submit(ADA, [chain("b")])) == {201: 1}
+    assert stage.all("shard_lost")[0]["t"] < stage.all("admitted", job="b")[0]["t"]
+    stage.run(5)
+    assert stage.all("booked", job="b")
+
+
 def test_an_analysts_jobs_do_not_wait_for_each_others_writes(tmp_path: Path, monkeypatch: Patch) -> None:
     stage = Services(tmp_path)
     monkeypatch.setattr(records, "ONE_WAY_S", 15)

@@ -195,7 +195,7 @@ class Dependencies:
 
     def _follow_control(self) -> None:
         """Collect the spans in which the job waited for ground control: for admission, commands or delivery."""
-        audit, log = self._audit, self._log
+        audit, log, plans = self._audit, self._log, self._log.all(Booked)
         # A job that did not have to wait lost nothing, whichever sites were down.
         waits = [
             Span(call.sent, call.returned)
@@ -203,13 +203,15 @@ class Dependencies:
             if call.sent <= (log.admission.sent if log.admission else log.ended_s)
             if call.code not in ANSWERED or call.returned - call.sent > audit.tolerance.act_s
         ]
+        if log.admission and plans and plans[0].t - log.admission.returned > audit.tolerance.store_s:
+            # Its shard was out, which ground control takes a moment to notice.
+            waits.append(Span(log.admission.sent - audit.tolerance.act_s / 2, plans[0].t))
         if log.ended_s - self.left_orbit_s > SKEW_S:
             waits.append(Span(self.left_orbit_s, log.ended_s))
         if log.ending == "failed":
             waits += [Span(*spell) for spell in audit.outages.without_control if spell[1] > log.submitted_s]
         for station in audit.fleet.sites:
             self._served[station] += waits
-        plans = log.all(Booked)
         for plan, following in zip(plans, [*plans[1:], None], strict=False):
             self._served[plan.node].append(Span(plan.t, plan.t + SKEW_S))
             if due_s := plan.uplink_s:

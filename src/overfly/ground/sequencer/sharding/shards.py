@@ -12,12 +12,13 @@ from typing import TypeVar
 
 from overfly.ground.key_slots import shard_of
 from overfly.ground.stream.admission import Pace
+from overfly.ground.stream.changes import TermChanged
 from overfly.ground.stream.link import Handlers, Link
 from overfly.ground.term import Term
 from overfly.model.codec import Message
 from overfly.model.future import Future
 from overfly.model.ports import Seat, ShardLoss, SiteHost
-from overfly.model.timeouts import HUNG_WALL_S, SILENT_WALL_S
+from overfly.model.timeouts import HUNG_WALL_S, ROUND_WALL_S, SILENT_WALL_S
 
 _Item = TypeVar("_Item")
 
@@ -33,8 +34,10 @@ class ShardLink(Link):
         self._host, self._shards = host, shards
         self.started_s = host.now()
         self.is_behind = False
-        self.answered: Future[None] = Future()
-        """It is resolved once the shard has answered a heartbeat, or never will."""
+        self._unanswered_s = -math.inf
+        """When it was first sent a heartbeat since it last answered one."""
+        self.next_answer: Future[None] = Future()
+        """It is resolved once the shard answers a heartbeat, or never will."""
         self.stood_s = 0.0
         """How much time its clock of repeats has lost: see `network/repeat_clock.py`."""
         self.taken_s = -math.inf
@@ -52,6 +55,11 @@ class ShardLink(Link):
     def for_log(self) -> tuple[int, int, str]:
         return self.number, self.epoch, self.seat.site
 
+    @property
+    def is_responsive(self) -> bool:
+        """Whether it has started, and has left no heartbeat unanswered for long."""
+        return self._host.now() <= self._unanswered_s + ROUND_WALL_S * self._host.speed
+
     def is_stuck_after(self, wall_s: float) -> bool:
         self._silent_wall_s += wall_s
         return super().is_stuck_after(wall_s) or self._silent_wall_s > HUNG_WALL_S
@@ -61,7 +69,8 @@ class ShardLink(Link):
         if isinstance(message, Pace):
             self.is_behind = message.behind_s > SILENT_WALL_S * self._host.speed
             self.taken_s, self.stood_s = self._host.now() - message.behind_s, message.stood_s
-            self.answered.resolve(None)
+            self._unanswered_s, answered, self.next_answer = math.inf, self.next_answer, Future()
+            answered.resolve(None)
         else:
             super().receive(message)
 
@@ -80,15 +89,17 @@ class ShardLink(Link):
     def close(self) -> None:
         self.process.end()
         super().close()
-        self.answered.resolve(None)
+        self.next_answer.resolve(None)
 
     def leave(self) -> None:
         """Close the stream, and leave the shard running for the next sequencer."""
         self.process.leave()
         super().close()
-        self.answered.resolve(None)
+        self.next_answer.resolve(None)
 
     def _pass_on(self, message: Message) -> None:
+        if isinstance(message, TermChanged):
+            self._unanswered_s = min(self._unanswered_s, self._host.now())
         if self._held_back is None:
             self.process.send(message)
         else:
@@ -125,11 +136,10 @@ class Shards(Handlers):
         """Return a key's owner. As a request about that key arrives, this is the shard that has sent it."""
         return self._owners[shard_of(key, self.wanted)]
 
-    async def running(self, key: str) -> ShardLink:
-        """Return a key's owner once that runs, or once the term is over."""
-        while not (owner := self.of(key)).answered.done:
-            await owner.answered
-        return owner
+    async def until_responsive(self, key: str) -> None:
+        """Wait until a key's owner is responsive, or the term is over."""
+        while (owner := self.of(key)).is_open and not owner.is_responsive:
+            await owner.next_answer
 
     def divide(self, items: Iterable[_Item], key_of: Callable[[_Item], str]) -> dict[ShardLink, list[_Item]]:
         """Return `items` by the owners of their keys."""

@@ -32,6 +32,9 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [one table of holders](one-table-of-holders.md) | who holds a piece, and blame that follows from typed breaks |
 | [what is left to delete](what-is-left-to-delete.md) | a search for dead and repeated code, and why it found little |
 | [a change that CI refused](a-change-that-ci-refused.md) | which of it was kept, and the commit that has the rest |
+| [subfolders and typed events](subfolders-and-typed-events.md) | folders by subject, and a type for each line of the log |
+| [where the time goes](where-the-time-goes.md) | the main job by process, phase and call, beside its limit |
+| [loans on fifty seeds](loans-on-fifty-seeds.md) | loans of storage against taking booked room |
 | [timeouts](timeouts.md) | fifteen wall times, and their order |
 | **Planning** | |
 | [the order of the planner's tries](the-order-of-the-planners-tries.md) | one list of fallbacks, and refusals as types |

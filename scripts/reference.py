@@ -110,6 +110,8 @@ def job() -> Iterator[str]:
     yield from _keys(job_format._JobJson)
     yield "## Captures"
     yield from _keys(job_format._CaptureJson)
+    yield "## Products of other jobs"
+    yield from _keys(job_format._ProductJson)
     yield "## Other steps"
     yield from _keys(job_format._OperationJson)
 

@@ -17,6 +17,7 @@ from overfly.ground.products.object_sweep import ObjectSweep
 from overfly.ground.products.scrubber import Scrubber
 from overfly.ground.products.surplus import Surplus
 from overfly.ground.products.sweep import Sweep
+from overfly.ground.products.taker import Taker
 from overfly.ground.products.tenancy import Tenancy
 from overfly.ground.products.unclaimed import removed_among
 from overfly.ground.products.uploader import Uploader
@@ -39,10 +40,14 @@ from overfly.ground.site_parts import SiteParts
 from overfly.ground.station import StationCore
 from overfly.ground.turns import Lookups
 from overfly.model.errors import Unavailable
+from overfly.model.events.data import Computed
 from overfly.model.events.index import FAILURES
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.future import spawn
-from overfly.model.jobs.job import Answer
+from overfly.model.identity import JobId
+from overfly.model.jobs.job import PRODUCT, Answer
+from overfly.model.jobs.plan import Task
+from overfly.model.messaging.messages import Command, ExecuteOnProducts, Telecommand
 from overfly.model.operations.performance import Comparison
 from overfly.model.ports import ShardHost, SiteHost, StationHost
 
@@ -312,7 +317,29 @@ class SiteCore(StationCore):
 
 
 class ComputingSite(SiteCore, ComputingStation):
-    """A control site of a fleet that may process on the ground."""
+    """A control site of a fleet that may process on the ground. It also takes products as other jobs' inputs."""
+
+    def __init__(self, host: SiteHost, fleet: Fleet, contacts: ContactPlan) -> None:
+        super().__init__(host, fleet, contacts)
+        self._taker = Taker(host, self.registry, self.products, fleet.policy.stations.taking_s, self._taken)
+        self._sources: dict[str, JobId] = {}
+        """Those of the command that is being taken in."""
+
+    def obey(self, telecommand: Telecommand) -> None:
+        self._sources = telecommand.sources if isinstance(telecommand, ExecuteOnProducts) else {}
+        super().obey(telecommand)
+
+    def _assign(self, command: Command, tasks: list[Task]) -> None:
+        self._taker.assign(command.job, (task for task in tasks if task.op == PRODUCT), self._sources)
+        super()._assign(command, [task for task in tasks if task.op != PRODUCT])
+
+    def _cancel(self, job: str) -> None:
+        self._taker.cancel(job)
+        super()._cancel(job)
+
+    def _taken(self, task: Task, data: bytes, size_mb: float) -> None:
+        job, step, attempt = task.output.job, task.output.step, task.output.attempt
+        self.made(task, data, size_mb, {}, Computed(job, step, attempt, self.host.now(), {}))
 
 
 ShardCore = Shard

@@ -4,11 +4,13 @@ A *sparse* image, of an area that fills little of its box, keeps only the pixels
 lengths of its runs of pixels, which are in turn without data and with it.
 
 A raster's `Making`, if it has one, follows its pixels. It is no part of the lineage, from which it follows.
+
+An input may also be another job's product, just as that was delivered.
 """
 
 from collections.abc import Sequence
 from functools import partial
-from hashlib import blake2b
+from hashlib import blake2b, sha256
 from typing import Any
 
 import google_crc32c
@@ -19,6 +21,7 @@ from numpy.typing import NDArray
 
 from overfly.imaging.grid import Bounds, Grid
 from overfly.imaging.making import Making
+from overfly.imaging.products_read import is_product, read_product
 from overfly.imaging.raster import BANDS, Band, Detections, Layers, Raster, Result, Shot, filled
 from overfly.model import codec
 from overfly.model.jobs.job import CAPTURE
@@ -83,6 +86,8 @@ def encode(result: Result, lineage: bytes, *, sparse: bool = False, making: Maki
 
 
 def decode(data: bytes) -> Result:
+    if is_product(data):
+        return read_product(data)
     end = _header_end(data)
     header, body = _read_header(data[4:end]), memoryview(data)[end + -end % _ALIGNMENT :]
     if isinstance(header, _EnlargedHeader):
@@ -99,11 +104,13 @@ def decode(data: bytes) -> Result:
 
 def is_capture(data: bytes) -> bool:
     """Return whether an output is straight from the camera, which is the only kind without a lineage."""
-    return not _read_header(data[4 : _header_end(data)]).lineage
+    return not (is_product(data) or _read_header(data[4 : _header_end(data)]).lineage)
 
 
 def making_of(data: bytes) -> Making | None:
     """Return how an output was made, if its steps can be repeated."""
+    if is_product(data):
+        return None
     header, rest = _read_header(data[4 : _header_end(data)]), data[_body_end(data) :]
     if isinstance(header, _RasterHeader) and not header.lineage:
         making = Making(CAPTURE, 0, (), header.grid)
@@ -122,9 +129,11 @@ def lineage_of(op: str, inputs: Sequence[bytes]) -> bytes:
     """
     digest = blake2b(op.encode(), digest_size=_LINEAGE_BYTES)
     for data in inputs:
-        digest.update(
-            data[: _header_end(data)] + google_crc32c.value(data[: _body_end(data)]).to_bytes(4, "little")
-        )
+        if is_product(data):
+            digest.update(sha256(data).digest())
+        else:
+            crc32c = google_crc32c.value(data[: _body_end(data)])
+            digest.update(data[: _header_end(data)] + crc32c.to_bytes(4, "little"))
     return digest.digest()
 
 

@@ -30,7 +30,7 @@ class Extent(NamedTuple):
 
 def extent_of(windows: Sequence[Bounds]) -> Extent:
     """Return the extent of a step whose captures read out these windows."""
-    if len(windows) == 1:
+    if len(windows) <= 1:
         return Extent(None, False)
     areas = list(dict.fromkeys(windows))
     box, ground = union(areas), math.fsum(area.ground for area in areas)

@@ -11,17 +11,17 @@ import msgspec
 from overfly.imaging.provenance import Provenance, provenance_of
 from overfly.imaging.raster import Detections
 
-_START, _FEATURES = b'{"type":"FeatureCollection","overfly:provenance":', b',"features":['
+START, _FEATURES = b'{"type":"FeatureCollection","overfly:provenance":', b',"features":['
 
 
 def write_collection(detections: Detections, lineage: bytes) -> bytes:
-    head = _START + msgspec.json.encode(provenance_of(detections, lineage)) + _FEATURES
+    head = START + msgspec.json.encode(provenance_of(detections, lineage)) + _FEATURES
     return b"\n".join([head, b",\n".join(map(msgspec.json.encode, detections.features)), b"]}\n"])
 
 
 def read_provenance(head: bytes) -> Provenance:
     line = head[: head.index(b"\n")]
-    return msgspec.json.decode(line.removeprefix(_START).removesuffix(_FEATURES), type=Provenance)
+    return msgspec.json.decode(line.removeprefix(START).removesuffix(_FEATURES), type=Provenance)
 
 
 def read_features(head: bytes) -> list[dict[str, Any]]:

@@ -123,7 +123,7 @@ class Imager:
     def compute(self, op: str, inputs: Sequence[bytes], size_mb: float, *, product: bool) -> bytes:
         """Run operation `op` and return its output.
 
-        `inputs` are earlier steps' outputs, in the step's order. An input cannot be a finished product.
+        `inputs` are earlier steps' outputs, or other jobs' products, in the step's order.
         """
         if self.is_plug_in(op):
             return self.start_plug_in(PlugInCall(op, inputs, size_mb, product)).result()

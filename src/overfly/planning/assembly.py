@@ -79,8 +79,10 @@ def _sites(draft: Draft) -> tuple[str, ...]:
     return tuple(problem.fleet.names[node] for node in reached if node != problem.ground)
 
 
-def _demand(draft: Draft, delivery_s: int) -> Demand:
+def _demand(draft: Draft, delivery_s: int) -> Demand | None:
     graph, problem = draft.graph, draft.problem
+    if graph.job.product_steps:  # Its latency is mostly that of other jobs, which have been counted.
+        return None
     capture = next(iter(graph.pipelines.values())).capture
     in_orbit = (step for step in graph.steps if draft.placed[step.id].node < problem.satellites)
     work_s = sum(graph.slot_s[step.id] for step in in_orbit if step.inputs)

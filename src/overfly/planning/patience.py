@@ -31,7 +31,7 @@ class Patience:
     def put_off(self, request: PlanRequest) -> PlanRequest | None:
         """Return the request for a whole job with a later start, or None if the job should start at once."""
         job, policy = request.job, self._policy
-        if request.progress or not is_patient(job, policy):
+        if request.progress or job.product_steps or not is_patient(job, policy):
             return None
         first, *others = (step for step in job.steps if step.op == CAPTURE)
         # The first capture stands for all. One with other times might lose its last chance by the wait.

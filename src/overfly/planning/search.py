@@ -37,6 +37,7 @@ from overfly.planning.problem.horizon import beyond_horizon
 from overfly.planning.problem.job_graph import Work
 from overfly.planning.problem.problem import Problem
 from overfly.planning.problem.residual import ResidualPlan
+from overfly.planning.problem.takings import with_takings
 from overfly.planning.tier import Tier, Times, first_span_s
 from overfly.resources.timelines import NEVER
 from overfly.weather.forecast import Forecast
@@ -53,7 +54,13 @@ class Search:
     def plan(self, problem: Problem, residual: ResidualPlan | None, tiers: int = NEVER) -> Plan | Refusal:
         """Plan the whole job, or what `residual` leaves of it, in at most so many `tiers`."""
         request, graph = problem.request, problem.graph
-        work = residual.work() if residual else Work(graph, graph.position.keys())
+        work = with_takings(problem, residual.work() if residual else Work(graph, graph.position.keys()))
+        if work is None:
+            return Refusal(Obstacle.SITES)
+        if work.takings and work.merge and not problem.stations.can_process:
+            return Refusal(Obstacle.NO_PROCESSING_STATION)
+        if work.taken_s >= problem.last_s:
+            return Refusal(Obstacle.SOURCES, circumstances=beyond_horizon(request))
         pipelines = [branch.pipeline for branch in work.branches if branch.pipeline]
         has_limits = any(pipeline.capture.max_cloud_percent is not None for pipeline in pipelines)
         for share in problem.policy.cloud.shares if has_limits else ():
@@ -142,7 +149,7 @@ class Search:
         placed = {placed.step for placed in best.additions.steps}
         if residual and (recaptured := placed & work.graph.pipelines.keys() - work.steps):
             residual = residual.without(recaptured)
-            work = residual.work()
+            work = with_takings(tier.problem, residual.work()) or work
         with ledger.trial():
             draft = Draft(tier, work, residual)
             # The data of a tile that is captured again may need room for longer.
@@ -156,8 +163,8 @@ def _times(problem: Problem, work: Work, windows_s: Collection[int]) -> Times:
     """Return the times that frame the search, given when each capture has its first access window."""
     uplink_s = math.ceil(problem.uplink_s)
     held_s = (min(holders.values()) for artifact in work.available.values() for holders in artifact.holders)
-    covered_s = max(windows_s, default=uplink_s)
-    from_s = uplink_s if problem.is_repair else min(windows_s)
+    covered_s = max(windows_s, default=uplink_s if problem.is_repair else work.taken_s)
+    from_s = uplink_s if problem.is_repair else min(windows_s, default=covered_s)
     return Times(from_s, covered_s, max(covered_s, 0, *held_s), problem.last_s)
 
 
@@ -172,6 +179,8 @@ def _refusal_without_plan(tier: Tier, work: Work, times: Times) -> Refusal:
     least_s, allowed_s = _least_s(problem, work), request.due_s - request.start_s
     shortage = diagnosis.no_plan(tier.shortages, is_queueing=tier.is_mostly_queueing)
     cause = diagnosis.for_long_steps(shortage, least_s, times.inputs_s - request.start_s, allowed_s)
+    if not problem.graph.pipelines and cause in (Obstacle.CROSSLINKS, Obstacle.PASSES):
+        cause = Obstacle.LINES  # None of its data is in orbit.
     if not problem.ledger.terminals:
         cause = diagnosis.without_crosslinks(cause, problem.graph, problem.fleet)
     if tier.limit_s < min(times.last_s, request.due_s) and least_s <= allowed_s:
@@ -191,7 +200,9 @@ def _why_late(plan: Plan, tier: Tier, work: Work, times: Times, captures: Collec
     delay = diagnosis.too_slow(
         parts, barred_s, times.inputs_s - request.start_s, tier.shortages, times.queued_s
     )
-    if delay is Obstacle.OVERFLIGHTS:
+    if delay is Obstacle.OVERFLIGHTS and work.taken_s >= plan.captured_s:
+        delay = Obstacle.SOURCES
+    elif delay is Obstacle.OVERFLIGHTS:
         waited_s = parts.capture_s - (times.inputs_s - request.start_s)
         delay = diagnosis.for_booked_overflight(waited_s, plan.delivery_s - request.due_s, tier.shortages)
     return diagnosis.for_long_steps(delay, _least_s(problem, work), math.inf, request.due_s - request.start_s)

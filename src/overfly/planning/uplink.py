@@ -86,15 +86,18 @@ def late_uplink(draft: Draft, router: Router, duties: Duties) -> LateUplink | No
         for node, its in duties.items()
         if not problem.fleet.is_station(node)
     }
-    first_s, lead_s = min(begins_s.values()), policy.uplink_lead_s
+    taken_s = (draft.placed[step.id].start_s for step in draft.graph.job.product_steps)
+    first_s, lead_s = min((*begins_s.values(), *taken_s)), policy.uplink_lead_s
     was_held = problem.request.revision > 0
     is_queued = draft.tier.head_s > draft.tier.covered_s
     is_far_ahead = was_held or is_queued or first_s > problem.now_s + policy.far_ahead_s
     while is_far_ahead and first_s - lead_s > problem.now_s + (0 if was_held else lead_s):
         mark, at_s = draft.mark(), first_s - lead_s
-        reach = router.from_ground(at_s, problem.request.avoid, max(begins_s.values()), problem.reach.size_mb)
-        spare_s = min(by_s - reach.arrival_s[problem.fleet.index[node]] for node, by_s in begins_s.items())
-        if spare_s >= policy.uplink_lead_s / 2:
+        reach = router.from_ground(
+            at_s, problem.request.avoid, max(begins_s.values(), default=at_s), problem.reach.size_mb
+        )
+        spares_s = (by_s - reach.arrival_s[problem.fleet.index[node]] for node, by_s in begins_s.items())
+        if min(spares_s, default=lead_s) >= policy.uplink_lead_s / 2:
             try:
                 return LateUplink(at_s, command_routes(draft, reach, duties, {}))
             except UplinkFull:

@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from overfly.contacts.plan import ContactPlan
 from overfly.model.fleets.fleet import Fleet
+from overfly.model.jobs.job import PRODUCT
 from overfly.model.jobs.plan import Hop, Plan, Route, Task, Transfer, hops_of
 from overfly.orbits.sky import Sky
 
@@ -123,6 +124,8 @@ class OrbitReview:
             .roster(self._fleet, task.start_s)
             .capabilities.get(task.node, hardware)
         )
+        if task.op == PRODUCT:
+            return True
         if task.target is None:
             return (
                 hardware.speedup >= planned_for.speedup

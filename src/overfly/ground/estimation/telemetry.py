@@ -13,7 +13,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from overfly.ground.estimation.holders import Holders
-from overfly.model.jobs.plan import Output
+from overfly.model.jobs.plan import Output, Task
+from overfly.model.jobs.sources import Source
 from overfly.model.messaging.messages import Detour, DetourKey, Holding, Report, Run, StepError, Telemetry
 from overfly.model.operations.incident import Failure
 from overfly.model.overruns import LAG_LASTS_S
@@ -85,6 +86,8 @@ class JobTelemetry:
     """The revision that gave each attempt its present slot, if that was not the first plan."""
     lagged_s: float = -math.inf
     """When a node that reported on the job last said that it lags."""
+    sources: dict[str, Source] = field(default_factory=dict)
+    """The sequencer's latest word of the job that each `product` step stands for."""
     due_s: float = math.inf
     """The job's deadline. A piece that is overdue is not taken for slow beyond that."""
 
@@ -125,6 +128,12 @@ class JobTelemetry:
             if self.is_new(detour):
                 self.detours[detour.key] = detour
         return True
+
+    def awaits_source(self, task: Task, now_s: float) -> bool:
+        """Return whether `task` has yet to take a product, which will not be there in time."""
+        source = self.sources.get(task.output.step)
+        is_late = source is not None and source.is_late_for(task.node, task.start_s, now_s)
+        return is_late and task.output not in self.made
 
     def is_slowed_by_hosts(self, now_s: float) -> bool:
         """Return whether the job's nodes lag. That may cost it time, but none of its tries."""

@@ -122,6 +122,8 @@ class Timetable:
         self.supplied: list[Transfer] = []
         """The transfers whose source has their pieces in time, whatever becomes of them on the way."""
         self.behind: set[Output] = set()
+        self._unsupplied: set[Output] = set()
+        """The outputs that wait for another job's product, which is late. That is no failure of their nodes."""
         self._free_s: dict[tuple[str, str, float], float] = {}
         """Until when the job's late pieces take up each contact, by its sender, its receiver and its start."""
         self.breaks: list[Break] = []
@@ -163,6 +165,8 @@ class Timetable:
         output, node = task.output, task.node
         end_s = self._telemetry.ends_s.get(output, task.end_s)
         report = self._telemetry.satellites.get(node)
+        if self._telemetry.sources and self._is_unsupplied(task):
+            return
         if self._is_awaited(task, end_s):
             self.sound.add(output.step)
             self._place(output, node, dict.fromkeys(range(self.counts[output]), task.end_s))
@@ -202,6 +206,20 @@ class Timetable:
         self.sound.add(output.step)
         ready_s = task.end_s if abs(end_s - task.end_s) <= ON_TIME_S else end_s
         self._expect(output, range(self.counts[output]), node, ready_s, end_s + 1)
+
+    def _is_unsupplied(self, task: Task) -> bool:
+        """Return whether the task only waits for a late source, at a node that is well, and note that."""
+        output, telemetry = task.output, self._telemetry
+        if output in telemetry.ends_s or (
+            self._unsupplied.isdisjoint(task.inputs) and not telemetry.awaits_source(task, self._now_s)
+        ):
+            return False
+        self._unsupplied.add(output)
+        if telemetry.is_dropped(output) or self.detector.was_out(task.node, task.issued_s, self._now_s):
+            self.breaks.append(NodeFailed(task.node))
+        else:
+            self.waiting.add(output.step)
+        return True
 
     def _is_awaited(self, task: Task, end_s: float) -> bool:
         """Return whether a step that ends at `end_s`, or has not begun, is at a sound station and within patience."""

@@ -18,10 +18,12 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.jobs.actions import Action, SendToSatellite
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.uplink import Awaited, CommandRouter
+from overfly.model.identity import JobId
 from overfly.model.jobs.plan import CommandRoute, Plan
 from overfly.model.messaging.messages import (
     Command,
     Execute,
+    ExecuteOnProducts,
     Telecommand,
 )
 
@@ -42,13 +44,14 @@ class Commands:
         """The satellites whose second copies wait, each with the time until which it does, and the first's route."""
         self._needed_s: dict[str, float] = {}
         """When each satellite first needs its command. One that is not listed needs it at once."""
+        self._sources: dict[str, JobId] = {}
 
     def issue(self, live: LiveJob, expires_s: float, *, use_reserved_routes: bool) -> None:
         """Send a command to each satellite whose part of the plan has changed.
 
         That includes one that has lost all its work, since an earlier leader may not have told it.
         """
-        plan = live.plan
+        plan, self._sources = live.plan, {step.id: step.source for step in live.job.product_steps}
         working = sorted(
             {task.node for task in plan.tasks} | {transfer.source for transfer in plan.transfers}
         )
@@ -149,7 +152,7 @@ class Commands:
         if max(self._state.now_s, *(hop.opens_s for hop in way.route)) < first.route[0].opens_s:
             self._to_copy[satellite] = first.route[0].opens_s, first
         else:
-            self.send(satellite, Execute(self.latest[satellite], is_unbooked=True), way)
+            self.send(satellite, self._execute(satellite, is_unbooked=True), way)
 
     def _send_command(self, satellite: str, way: CommandRoute | None) -> bool:
         """Send a satellite its latest command, and expect a confirmation.
@@ -159,9 +162,18 @@ class Commands:
         if satellite in self._state.detector.down:
             self._awaited[satellite] = Awaited(math.inf)
             return False
-        way = self.send(satellite, Execute(self.latest[satellite], is_unbooked=way is None), way)
+        way = self.send(satellite, self._execute(satellite, is_unbooked=way is None), way)
         self._awaited[satellite] = self._router.awaited(satellite, way)
         return True
+
+    def _execute(self, node: str, *, is_unbooked: bool) -> Execute:
+        command = self.latest[node]
+        sources = {it.step: self._sources[it.step] for it in command.outputs if it.step in self._sources}
+        return (
+            ExecuteOnProducts(command, is_unbooked, sources=sources)
+            if sources
+            else Execute(command, is_unbooked)
+        )
 
 
 def _first_uses_s(plan: Plan) -> dict[str, float]:

@@ -41,6 +41,7 @@ from overfly.ground.jobs.retakes import Retakes
 from overfly.ground.jobs.reviews import Reviews
 from overfly.ground.jobs.setbacks import Setbacks
 from overfly.ground.jobs.strays import StrayFragments
+from overfly.ground.jobs.supplies import Supplies
 from overfly.ground.network.messages import StationReport
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.uplink import CommandRouter
@@ -49,6 +50,7 @@ from overfly.model.events.jobs import Parked, Replanned
 from overfly.model.jobs.history import Cause
 from overfly.model.jobs.job import JobRecord
 from overfly.model.jobs.plan import Plan, PlanRequest
+from overfly.model.jobs.sources import SourcesChanged
 
 
 class State(Enum):
@@ -141,6 +143,7 @@ class JobController:
         self._retakes = Retakes(fleet_state, self.telemetry, self._attempts, live)
         self._reviews = Reviews(fleet_state, live.plan)
         self._requests = PlanRequests(fleet_state, self.telemetry, self._retakes, self._setbacks)
+        self._supplies = Supplies(fleet_state, self.telemetry, self._setbacks, self._reviews)
         self._replanner = Replanner(
             fleet_state,
             self.telemetry,
@@ -150,6 +153,7 @@ class JobController:
             self._setbacks,
             self._reviews,
             self._requests,
+            self._supplies,
         )
         self._entries = Entries(fleet_state, self.telemetry, self._attempts, self._retakes, self._setbacks)
         self._announce = Announcements(fleet_state, self.telemetry, self._commands, self._actions)
@@ -315,6 +319,8 @@ class JobController:
                 self._reviews.rooms_taken[event.store] = event
             case events.OrbitsChanged():
                 return not self.record.ended and self.state is not State.NEW and self._notice_orbit_losses()
+            case SourcesChanged():
+                self._supplies.changed(event.sources, self.live)
             case events.CancelRequested():
                 self._is_cancelled = True
         return True
@@ -363,6 +369,7 @@ class JobController:
             self._landings.note_on_ground()
         self._setbacks.notice_wait_on_ground(self.live, is_on_ground=is_on_ground)
         self._setbacks.review_suspects(self.live)
+        self._supplies.review(self.live)
         if self._may_deliver and (product := self._collection.delivery()):
             sites = self._collection.sites_to_name(product.sites)
             self._end(
@@ -371,6 +378,8 @@ class JobController:
             )
         elif self._is_cancelled:
             self._end(replace(self.record, status="cancelled"))
+        elif reason := self._supplies.no_product:
+            self._fail(reason)
         elif is_on_ground and self._may_collect():
             self._collect()
         elif errors:

@@ -124,6 +124,6 @@ class Entries:
         has_arrived = telemetry.holders.product_keepers()
         if has_arrived or any(output.step == live.job.product for output in telemetry.made):
             return "downlinking"
-        if all(task.output in telemetry.made for task in tasks if task.target):
+        if all(task.output in telemetry.made for task in tasks if not task.inputs):
             return "processing"
         return "capturing" if any(task.output in telemetry.ends_s for task in tasks) else "accepted"

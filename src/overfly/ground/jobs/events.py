@@ -1,4 +1,4 @@
-"""The events that a job controller handles. The messages `StationReport` and `RoomTaken` are such events too."""
+"""The events that a job controller handles. Some messages, such as `StationReport`, are events too."""
 
 from msgspec import Struct
 
@@ -8,6 +8,7 @@ from overfly.ground.records.schema import LiveJob
 from overfly.model.jobs.job import JobRecord
 from overfly.model.jobs.plan import Plan
 from overfly.model.jobs.refusals import Refusal
+from overfly.model.jobs.sources import SourcesChanged
 from overfly.model.messaging.messages import Report, Telemetry
 
 
@@ -69,7 +70,16 @@ class Unconfirmed(Struct):
     """The job's end has not been written, since the sites did not bear it out. Their answers have come as news."""
 
 
-News = Reported | StationReport | NodeChanged | OutageAnnounced | RoomTaken | OrbitsChanged | CancelRequested
+News = (
+    Reported
+    | StationReport
+    | NodeChanged
+    | OutageAnnounced
+    | RoomTaken
+    | OrbitsChanged
+    | CancelRequested
+    | SourcesChanged
+)
 """The events that come from outside, and so at any time."""
 
 Event = Started | News | TimerFired | Planned | Moved | Saved | Unconfirmed

@@ -5,6 +5,7 @@
 | cause | applies when | the new plan is taken if |
 |---|---|---|
 | `cloudy` | the mask has found a capture too cloudy: see `retakes.py` | it keeps the job on time |
+| `plan_broken` | another job's product will come later, or elsewhere: see `supplies.py` | there is one |
 | `plan_broken` | the product would come late, or never | there is one; on old news of a node, only if it is on time |
 | `plan_broken` | the same, but only by an outage that is in doubt; no failure is logged | it keeps the job on time |
 | `copy_lost` | a protected output is down to one holder: see `copies.py` | there is one |
@@ -38,6 +39,7 @@ from overfly.ground.jobs.retakes import Retakes
 from overfly.ground.jobs.reviews import Reviews
 from overfly.ground.jobs.setbacks import Setbacks
 from overfly.ground.jobs.settling import Settling
+from overfly.ground.jobs.supplies import Supplies
 from overfly.ground.jobs.suspects import SAFE_MARGIN_S
 from overfly.ground.records.schema import LiveJob
 from overfly.model.events.failures import CopyLost, PlanBroken, RoomTaken
@@ -84,10 +86,11 @@ class Replanner:
         setbacks: Setbacks,
         reviews: Reviews,
         requests: PlanRequests,
+        supplies: Supplies,
     ) -> None:
         self._state, self._telemetry, self._policy = state, telemetry, state.fleet.policy.repair
         self._attempts, self._copies, self._retakes, self._setbacks = attempts, copies, retakes, setbacks
-        self._reviews, self._requests = reviews, requests
+        self._reviews, self._requests, self._supplies = reviews, requests, supplies
         self._settling: Settling | None = None
         self._stall = _Stall()
         self._measured: set[Output] = set()
@@ -187,6 +190,10 @@ class Replanner:
 
         Give up instead if the job is late and has used up its reruns.
         """
+        if late := self._supplies.late(live):
+            self._reviews.has_lost_for_good = False
+            self.blamed = sorted({node for source in late for node in source.blamed})
+            return RequestPlan("plan_broken", self.blamed, Terms(live.plan))
         patience_s = self._state.patience_s(live.plan, record.due_s - live.unseen_s)
         outlook = Outlook(is_hopeful=True, patience_s=patience_s)
         estimate = JobEstimate(self._state, live.plan, self._telemetry, outlook)

@@ -37,7 +37,7 @@ class Reviews:
         self.is_wanted = False
         """Whether there is news that no review has seen."""
         self.has_lost_for_good = False
-        """Whether that news is of new orbits, which no wait will undo."""
+        """Whether that news is of new orbits or a late source, which no wait will undo."""
         self.outage_s = math.inf
         """When the plan is next to be held against the announced outages."""
         self.rooms_taken: dict[str, RoomTaken] = {}
@@ -61,6 +61,10 @@ class Reviews:
             for run in (run for run in event.report.runs if run.end_s >= event.telemetry.at_s):
                 planned_s = next((task.end_s for task in plan.tasks if task.output == run.output), 0)
                 self._may_improve |= run.end_s < planned_s - self._policy.min_gain_s
+
+    def hope(self) -> None:
+        """Note good news of another job, whose product this one reads."""
+        self._may_improve = True
 
     def node_changed(self, node: str) -> None:
         self.is_wanted = True

@@ -28,11 +28,13 @@ from overfly.model.events.failures import (
     AdmissionInDoubt,
     DeliveryHeldUp,
     Failure,
+    InputSetBack,
     PlanBroken,
     PlanSlipped,
 )
 from overfly.model.jobs.job import JobRecord
 from overfly.model.jobs.plan import Output
+from overfly.model.jobs.sources import Source
 from overfly.model.messaging.messages import SKEW_S
 from overfly.model.timeouts import SILENT_WALL_S
 
@@ -83,6 +85,13 @@ class Setbacks:
             self.latest = (
                 f"{failure.tag()} about {nodes}, logged by {self._state.site} at {self._state.now_s:.0f} s"
             )
+
+    def pass_on(self, source: Source) -> None:
+        """Log that the job waits for a source that has been set back."""
+        self._actions.append(LogFailure(InputSetBack(source.blamed, [self._key], source.key)))
+        self.latest = (
+            f"input_set_back by {source.key!r}, logged by {self._state.site} at {self._state.now_s:.0f} s"
+        )
 
     def notice_break(
         self, kind: SetbackKind, about: Collection[str], estimate: JobEstimate, live: LiveJob

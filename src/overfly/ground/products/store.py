@@ -132,9 +132,9 @@ class ProductStore:
 
         The store is asked again after the sites, since the product may have moved there meanwhile.
         """
-        if await self._is_uploaded(key, delivery) is False:
+        if await self.is_uploaded(key, delivery) is False:
             absence = await self.census.absence(key, delivery)
-            if absence is None or await self._is_uploaded(key, delivery) is False:
+            if absence is None or await self.is_uploaded(key, delivery) is False:
                 return absence
         self.census.forget(key)
         return None
@@ -158,7 +158,7 @@ class ProductStore:
         self._host.log(Uploaded(key, delivery.sha256))
         self.shelf.discard(key, delivery)
 
-    async def _is_uploaded(self, key: str, delivery: Delivery) -> bool | None:
+    async def is_uploaded(self, key: str, delivery: Delivery) -> bool | None:
         """Return whether an object store has the product, or None if it does not answer."""
         if self.uploads is None:
             return False
@@ -173,7 +173,7 @@ class ProductStore:
             return self._descriptions.answer(key, delivery)
         if request.purpose == "count":
             if self.uploads and self.uploads.has_receipt(key, delivery):
-                spawn(self._is_uploaded(key, delivery))  # The caller has not found it there.
+                spawn(self.is_uploaded(key, delivery))  # The caller has not found it there.
             faults = {
                 index: fault
                 for index in parts_of(delivery)
@@ -264,7 +264,7 @@ class ProductStore:
         if not (self.uploads and self.shelf.entry(key) is None and self.uploads.has_receipt(key, delivery)):
             if await self._secure(key, delivery):
                 return True
-            if not await self._is_uploaded(key, delivery):
+            if not await self.is_uploaded(key, delivery):
                 return False
         self.leave_to_store(key, delivery)  # A copy may have been begun here, or be damaged.
         return True

@@ -46,6 +46,7 @@ from overfly.ground.records.schema import (
     JOB,
     JOBS_AND_HEAD,
     LIVE,
+    NEEDS,
     SEGMENT,
     TOMBSTONE,
     decode_record,
@@ -100,14 +101,14 @@ class Archiver:
         while True:
             try:
                 self._failed_reads += 1
-                head, policy, deletions = await host.records.get_many([HEAD, EXPIRY, DELETIONS])
+                head, policy, deletions, needs = await host.records.get_many([HEAD, EXPIRY, DELETIONS, NEEDS])
                 await self._archive.follow(head_of(head))
                 self._failed_reads = 0
                 gap_s = max(after_s / SCANS, STUCK_WALL_S * host.speed)
                 self._reaper.follow(head_of(head), revision_of(deletions))
                 await take_in_products(host, self._archive)
                 if self._membership.sites_with_records()[:1] == [host.name]:
-                    await self._removals.move_horizon(head, policy, min(gap_s, EXPIRY_STEP_S))
+                    await self._removals.move_horizon(head, policy, needs, min(gap_s, EXPIRY_STEP_S))
                     if host.now() >= self._next_scan_s:
                         await self._move_old_jobs(after_s)
                         self._next_scan_s = host.now() + gap_s

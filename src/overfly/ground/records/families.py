@@ -56,6 +56,8 @@ _PLANS = (
     schema.LOAN,
     schema.FLIGHT,
     schema.CANCELLED,
+    schema.NEEDED,
+    schema.NEEDS,
 )
 _UPKEEP = (
     schema.LEARNED,

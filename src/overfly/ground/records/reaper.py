@@ -87,6 +87,10 @@ class Reaper:
         self._is_working, self._head = True, head
         if head.count:
             place = self._place if self._place.era == head.era else _Place(head.era)
+            for key in sorted(
+                place.horizon.spared - head.horizon.spared
+            ):  # The walk may have passed them by.
+                self._discard(self._archive.record(key))
             self._move_to(replace(place, horizon=head.horizon))
         with suppress(Unavailable):
             if revision > self._revision:
@@ -127,7 +131,7 @@ class Reaper:
         records = [job.record for job in (await self._archive.segment(number)).jobs]
         for record in filter(self._head.horizon.covers_product, records):
             self._discard(record)
-        return all(map(self._head.horizon.covers_product, records))
+        return all(map(self._head.horizon.has_passed, records))
 
     async def _thin(self, number: int) -> bool:
         segment = await self._archive.segment(number)

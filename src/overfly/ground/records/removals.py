@@ -6,6 +6,9 @@ afterwards. Every answer about a product follows a linearizable read, so it is 4
 A deletion writes a *tombstone*: the job's record once more, with `removed` set. The job's own record never changes.
 The tombstone follows it through the stream of changes, into the archive and into backups, and is as safe as it is.
 
+No write removes a product that a job under way reads: see `sequencer/sources.py`. A deletion is turned down, and the
+horizon spares it until it is needed no more.
+
 A site logs `removal_asked` before it writes, so the logs explain every removal, even if the site dies just after.
 """
 
@@ -24,11 +27,14 @@ from overfly.ground.records.schema import (
     EXPIRY,
     HEAD,
     JOB,
+    NEEDED,
+    NEEDS,
     TOMBSTONE,
     decode_record,
     encode,
     head_of,
     policy_of,
+    read_all,
     revision_of,
 )
 from overfly.model.calls.audit_log import AnyEntry, count_key
@@ -37,7 +43,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.events.jobs import Expired, ProductDeleted, RemovalAsked
 from overfly.model.future import Future, spawn
 from overfly.model.identity import JobId
-from overfly.model.jobs.expiry import DELETED, Expiring, ExpiryPolicy, ExpiryStatus
+from overfly.model.jobs.expiry import DELETED, Expiring, ExpiryPolicy, ExpiryStatus, Horizon
 from overfly.model.jobs.job import JobRecord
 from overfly.model.messaging.messages import SKEW_S
 from overfly.model.ports import Entry, SiteHost, next_turn
@@ -59,7 +65,7 @@ class Removals:
     """Who has asked for each deletion that is waiting, and what resolves once it is written."""
 
     def delete(self, job: JobId, by: str) -> Future[None]:
-        """Write an ended job's tombstone, unless its product is gone. Deletions that wait share one commit."""
+        """Write an ended job's tombstone, unless its product is gone or needed. Those that wait share one commit."""
         is_idle = not self._to_delete
         _, written = self._to_delete.setdefault(job, (by, Future()))
         if is_idle:
@@ -84,15 +90,20 @@ class Removals:
     async def _write_tombstones(self, batch: Mapping[JobId, tuple[str, Future[None]]]) -> bool:
         """Return False if another write came between the read and the commit."""
         host = self._host
-        head, count = await host.records.get_many([HEAD, DELETIONS])
+        head, count, *needs = await host.records.get_many(
+            [HEAD, DELETIONS, *(NEEDED + it.key for it in batch)]
+        )
+        needed = {job for job, need in zip(batch, needs, strict=True) if need}
         found = await self._registry.records([job.key for job in batch])
         records = [record for record in found if record and record.job_id in batch and not record.removed]
+        records = [record for record in records if record.job_id not in needed]
         if not records:
             return True
         acts = [AnyEntry(host.now(), batch[it.job_id][0], "product_deleted", it.key) for it in records]
         put = {TOMBSTONE + it.key: encode(replace(it, removed=DELETED)) for it in records}
         host.log(RemovalAsked(jobs=[record.key for record in records]))
-        is_written = await self._commit({HEAD: head, DELETIONS: count}, put | entries_after(count, acts))
+        read = {HEAD: head, DELETIONS: count} | dict.fromkeys(NEEDED + it.key for it in records)
+        is_written = await self._commit(read, put | entries_after(count, acts))
         for record in records if is_written else ():
             host.log(ProductDeleted(record.key, record.era, by=batch[record.job_id][0]))
         return is_written
@@ -119,7 +130,9 @@ class Removals:
             if await self._commit({EXPIRY: old, settings: count}, put):
                 return
 
-    async def move_horizon(self, head: Entry | None, policy: Entry | None, step_s: float) -> None:
+    async def move_horizon(
+        self, head: Entry | None, policy: Entry | None, needs: Entry | None, step_s: float
+    ) -> None:
         """Move the horizon as far as the policy says, once that is `step_s` or more.
 
         One clock that runs ahead must not expire everything, so the leader's has to agree with this site's.
@@ -129,11 +142,22 @@ class Removals:
             return
         surely_past_s = min(host.now(), membership.lead.sent_s) - SKEW_S
         after = before.merged(policy_of(policy).horizon_at(surely_past_s))
-        if max(after.products_s - before.products_s, after.jobs_s - before.jobs_s) >= step_s:
+        if max(after.products_s - before.products_s, after.jobs_s - before.jobs_s) < step_s:
+            if not before.spared:
+                return
+            after = before
+        after = replace(after, spared=await self._to_spare(after) if needs else frozenset())
+        if after != before:
             host.log(RemovalAsked(before_s=after.products_s))
             moved = replace(head_of(head), horizon=after)
-            if await self._commit({HEAD: head, EXPIRY: policy}, {HEAD: encode(moved)}):
+            if await self._commit({HEAD: head, EXPIRY: policy, NEEDS: needs}, {HEAD: encode(moved)}):
                 host.log(Expired(after.products_s, after.jobs_s, moved.era))
+
+    async def _to_spare(self, horizon: Horizon) -> frozenset[str]:
+        """Return the products that are needed and still there, and that `horizon` has passed."""
+        keys = [entry.key.removeprefix(NEEDED) async for entry in read_all(self._host.records, NEEDED, 1000)]
+        records = (it for it in await self._registry.records(keys) if it and it.delivery and not it.removed)
+        return frozenset(record.key for record in records if horizon.has_passed(record))
 
     async def _commit(self, read: Mapping[str, Entry | None], put: Mapping[str, bytes]) -> bool:
         expect = {key: revision_of(entry) for key, entry in read.items()}

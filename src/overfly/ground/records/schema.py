@@ -15,6 +15,8 @@
     batch        nothing. Its revision is that of the leader's latest batch of writes: see `writer.py`.
     job.archive  the head: the era of the records, how many segments the archive has, and what has expired.
     job.deleted/KEY the tombstone of a deleted product, until it is archived: see `removals.py`.
+    needed/KEY   nothing. A job under way reads this one's product: see `sequencer/sources.py`.
+    needs        nothing. It is written with each of those.
     expiry       for how long products and jobs are kept: see `model/jobs/expiry.py`.
     segment/N    the latest segment, until enough sites have it on their disks.
     digest/N     what segment N must be: see `archive.py`.
@@ -71,6 +73,8 @@ PAUSE = "pause"
 BACKED_UP = "backed-up"
 HEAD = "job.archive"
 TOMBSTONE = "job.deleted/"
+NEEDED = "needed/"
+NEEDS = "needs"
 EXPIRY = "expiry"
 STORE_MARK = "store-mark"
 SEGMENT = "segment/"

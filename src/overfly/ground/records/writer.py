@@ -107,14 +107,16 @@ class FencedWriter:
             put |= self.battery_records()
         await self._write(_Write(put, expect=absent))
 
-    async def end(self, history: JobHistory, earliest_due_s: float, act: Act | None = None) -> None:
+    async def end(
+        self, history: JobHistory, earliest_due_s: float, act: Act | None = None, delete: tuple[str, ...] = ()
+    ) -> None:
         """Write a job's final record and its history, and the entry in the audit trail if somebody's `act` ended it."""
         key = history.record.key
         put = {JOB + key: encode(history.record), HISTORY + key: pack(history)} | (
             self._entry(act) if act else {}
         )
         await self._write(
-            _Write(put | {UNLOGGED + key: encode(earliest_due_s)} if history.record.delivery else put)
+            _Write(put | {UNLOGGED + key: encode(earliest_due_s)} if history.record.delivery else put, delete)
         )
 
     async def mark_logged(self, key: str) -> None:

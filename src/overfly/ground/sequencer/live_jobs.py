@@ -14,6 +14,7 @@ from functools import partial
 
 from overfly.ground.bugs import Bug
 from overfly.ground.estimation.incidents import IncidentLog
+from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.ground.sequencer.admission.usage import Usage
@@ -23,6 +24,7 @@ from overfly.ground.sequencer.booking.planner_queue import PlannerQueue
 from overfly.ground.sequencer.confirmations import Confirmations
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.sharding.shards import ShardLink, Shards
+from overfly.ground.sequencer.sources import Sources
 from overfly.ground.sequencer.stores.vacating import Vacating
 from overfly.ground.sequencer.unfollowed import Unfollowed
 from overfly.ground.stream import messages as said
@@ -60,6 +62,7 @@ class LiveJobs:
         host: SiteHost,
         state: FleetKeeper,
         shards: Shards,
+        registry: Registry,
         writer: FencedWriter,
         committer: Committer,
         planners: PlannerQueue,
@@ -76,8 +79,9 @@ class LiveJobs:
         """The jobs that have a controller, as they were last written."""
         self.on_new_plan: Callable[[str], None] = lambda _: None
         """This is told of each job whose new plan has been saved."""
+        self.sources = Sources(host, state, shards, registry, writer, committer, self.saved)
         self.usage = Usage(state.fleet, committer.ledger)
-        self._unfollowed = Unfollowed(host, state, writer, committer, vacating, passes)
+        self._unfollowed = Unfollowed(host, state, writer, committer, vacating, passes, self.sources)
         self._errors: Counter[str] = Counter()
         self._waiting: dict[str, tuple[said.Save, Future[None]]] = {}
         """The saves that wait for the rest of their change, each with its outcome."""
@@ -103,6 +107,7 @@ class LiveJobs:
         except Unavailable:
             self.usage.forget(record.key)
             self.usage.discount(record.key)
+            await self.sources.let_go(live.job)
             raise
 
     def inherit(self, record: JobRecord, live: LiveJob, *, is_logged: bool) -> None:
@@ -173,6 +178,7 @@ class LiveJobs:
         self.saved[word.key].is_set_back = True
         self._state.publish(Blamed(dict.fromkeys(word.about, word.at_s)))
         self._incidents.setback(word.kind, list(word.about), word.key, word.from_s)
+        self.sources.set_back(word.key, word.about, word.at_s)
 
     def take_back(self, key: str) -> None:
         for other in self._committer.revert(key):
@@ -211,6 +217,8 @@ class LiveJobs:
             self.saved[record.key].record = record
             if is_new and job.live and (owner := self._shards.of(record.key)).has_inherited:
                 owner.send(NewJob(record, job.live))
+            if job.live:
+                self.sources.changed(record)
 
     async def _save_end(self, asked: said.SaveEnd) -> Verdict:
         record, act = asked.history.record, None
@@ -222,8 +230,10 @@ class LiveJobs:
             await self._confirmations.bear_out(record, asked.sites, owner) and owner.is_open
         ):
             return Verdict(False)
-        await self._writer.end(asked.history, asked.earliest_due_s, act)
+        unneeded = self.sources.unneeded_after(asked.history.job)
+        await self._writer.end(asked.history, asked.earliest_due_s, act, unneeded)
         self.saved[record.key].record = record
+        self.sources.changed(record)
         self.usage.discount(record.key)
         self._state.publish(Slipped(record, asked.history.revisions))
         return Verdict(True)

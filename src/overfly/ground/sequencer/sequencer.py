@@ -19,6 +19,7 @@ from overfly.ground.records.schema import (
     HEARINGS,
     LEARNED,
     LIVE,
+    NEEDS,
     PAUSE,
     LiveJob,
     decode_live,
@@ -116,6 +117,7 @@ class Sequencer:
             host,
             state,
             shards,
+            registry,
             writer,
             committer,
             planners,
@@ -220,8 +222,8 @@ class Sequencer:
         unlogged = await self._registry.unlogged(records)
         for outage in await read_outages(self._host.records):
             self.state.publish(OutageAdded(outage))
-        learned, pause, backed_up, hearings, *counts = await self._host.records.get_many(
-            [LEARNED, PAUSE, BACKED_UP, HEARINGS, *map(count_key, TOPICS)]
+        learned, pause, backed_up, hearings, needs, *counts = await self._host.records.get_many(
+            [LEARNED, PAUSE, BACKED_UP, HEARINGS, NEEDS, *map(count_key, TOPICS)]
         )
         self.learning.recover(learned)
         self._admin.recover(pause, backed_up)
@@ -239,6 +241,7 @@ class Sequencer:
                 self.jobs.inherit(record, known, is_logged=record.ended and record.key not in unlogged)
             if len(self.jobs.saved) % JOBS_PER_TURN == 0:
                 await next_turn(self._host)
+        await self.jobs.sources.recover(needs)
         await self.succession.gather()
         self.term.begin(self._host.now())
         self.passes.begin()

@@ -19,6 +19,7 @@ from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.ground.repeats import end_event
 from overfly.ground.sequencer.booking.committer import Committer
 from overfly.ground.sequencer.booking.pass_schedule import PassSchedule
+from overfly.ground.sequencer.sources import Sources
 from overfly.ground.sequencer.stores.vacating import Vacating
 from overfly.model.jobs.history import JobHistory
 from overfly.model.jobs.job import Job, JobRecord
@@ -35,6 +36,7 @@ class Unfollowed:
     _committer: Committer
     _vacating: Vacating
     _passes: PassSchedule
+    _sources: Sources
 
     async def end(self, record: JobRecord, live: LiveJob | None, bug: Bug) -> None:
         """See a job to its end. `live` is None if it could not be read."""
@@ -44,7 +46,8 @@ class Unfollowed:
             await self._sleep_until(overdue_s)
             record = replace(record, status="failed", reason=bug.reason, ended_s=self._host.now())
             history = JobHistory(record, live.job if live else Job(key, ()), (), (), ())
-            await self._writer.end(history, record.due_s)
+            await self._writer.end(history, record.due_s, delete=self._sources.unneeded_after(history.job))
+            self._sources.changed(record)
         self._host.log(end_event(record))
         await self._writer.mark_logged(key)
         await self._sleep_until(overdue_s)

@@ -206,7 +206,13 @@ class JobService:
             if not await is_waiting():
                 return UNSURE
             await self._removals.delete(record.job_id, who.signature)
-        return await self.status(key, who)
+        answer = await self.status(key, who)
+        if answer.record and answer.record.delivery and not answer.record.removed:
+            reason = (
+                "a job under way reads this product; delete it once that job has ended, or cancel that job"
+            )
+            return Answer(409, answer.record, reason)
+        return answer
 
     @answered
     async def cancel(self, key: str, who: Principal, is_waiting: IsWaiting = always_waiting) -> Answer:

@@ -30,6 +30,7 @@ from overfly.ground.uplink import CommandRouter
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.jobs.job import JobRecord
+from overfly.model.jobs.sources import SourcesChanged
 from overfly.model.messaging.messages import Report, Telemetry
 from overfly.model.ports import ShardHost
 
@@ -61,6 +62,7 @@ class JobRunner:
         )
         handlers.hear(said.Move, self._move)
         handlers.hear(RoomTaken, lambda word: self._tell((word.key, word)))
+        handlers.hear(SourcesChanged, lambda word: self._tell((word.key, word)))
         handlers.hear(said.LetGo, lambda word: self._let_go(word.keys))
         handlers.serve(said.AskRepair, self._plan_request)
 
@@ -94,6 +96,8 @@ class JobRunner:
         for outage in self._state.outages:  # Its announcement may have been lost with a sequencer.
             resumed = (key for key in self._dependents.jobs(outage.node) if key not in inherited)
             self.tell_in_turns(resumed, events.OutageAnnounced())
+        for key in (key for key in self.controllers if key not in inherited):
+            self._watch_sources(self.controllers[key])
         put_off, self._put_off = self._put_off or [], None
         for key, deed in self._deeds.take_repeats(self.controllers.keys() - inherited):
             self._perform(self.controllers[key], deed)
@@ -126,7 +130,12 @@ class JobRunner:
         self._dependents.add(record.key, live.relied_on)
         self.controllers[record.key] = controller
         self._endings.setdefault(record.key, Future())
+        self._watch_sources(controller)
         return controller
+
+    def _watch_sources(self, controller: JobController) -> None:
+        if controller.live.job.product_steps and not controller.record.ended:
+            self.link.send(said.WatchSources(controller.record.key))
 
     def under_way(self, key: str) -> JobController | None:
         controller = self.controllers.get(key)

@@ -18,6 +18,7 @@ from overfly.model.codec import Message
 from overfly.model.jobs.history import JobHistory
 from overfly.model.jobs.job import JobRecord
 from overfly.model.jobs.plan import Plan, PlanRequest, Progress
+from overfly.model.jobs.sources import SourcesChanged
 from overfly.model.messaging.messages import Telemetry
 from overfly.model.operations.incident import Failure
 
@@ -175,6 +176,12 @@ class Erred(Message, frozen=True):
     bug: Bug
 
 
+class WatchSources(Message, frozen=True):
+    """Asks for word of the jobs whose products a job reads, since it has a new controller or a new sequencer."""
+
+    key: str
+
+
 class Unfollow(Message, frozen=True):
     """Says that a bug keeps a job from having a controller, so the sequencer must see to its end."""
 
@@ -285,6 +292,7 @@ ToSequencer = (
     | Erred
     | Unfollow
     | Returned
+    | WatchSources
 )
 ToShard = (
     Asked
@@ -299,6 +307,7 @@ ToShard = (
     | NodeChanged
     | OutageAnnounced
     | RoomTaken
+    | SourcesChanged
     | Move
     | LetGo
 )

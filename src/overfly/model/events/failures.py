@@ -86,6 +86,19 @@ class RoomTaken(Failure):
     by: str
 
 
+class InputSetBack(Failure):
+    """The job reads the product of the job `by`, which has been set back or will be later than was planned."""
+
+    level = None
+    by: str
+
+
+class InputUnreadable(Failure):
+    """No site gives the product of the job `by`, which this job reads, and the object store does not answer."""
+
+    by: str
+
+
 class LinkTaken(Failure):
     """A piece has given its slot in a contact to a spare of the job `by`, which replaces a lost copy."""
 

@@ -37,7 +37,7 @@ from overfly.model.fleets.fleet import (
 from overfly.model.fleets.scene_files import gather_scenes, scenes_at
 from overfly.model.inputs.decoding import decode_toml, read_text
 from overfly.model.inputs.fields import Table, Text, ZonedTime, convert, shown, suggestion
-from overfly.model.jobs.job import CAPTURE, DOWNLINK
+from overfly.model.jobs.job import CAPTURE, DOWNLINK, PRODUCT
 from overfly.model.policy import Policy
 
 _ONE_OR_MORE = Meta(min_length=1, max_length=100_000)
@@ -127,7 +127,7 @@ class _FleetFile(Table, frozen=True, kw_only=True):
                 f"station `{station.name}` has `processors`, but there is no [ground] table; "
                 "add one with `speedup` and `backhaul_mbps`"
             )
-        for name in (CAPTURE, DOWNLINK):
+        for name in (CAPTURE, PRODUCT, DOWNLINK):
             if name in self.ops:
                 raise ValueError(f"`{name}` is built in and has no cost to set; remove it from [op]")
 

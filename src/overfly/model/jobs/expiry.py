@@ -2,6 +2,7 @@
 
 An operator's *policy* says how long things are kept. It moves the *horizon*, which never moves back: whatever ended
 before the horizon has expired. So one write expires any number of jobs, and a longer policy brings nothing back.
+Only a product that a job under way reads outlasts the horizon, and it expires when no such job is left.
 
 An expired job keeps its record, and so its key and its status. It leaves the lists, and loses its history.
 """
@@ -26,12 +27,18 @@ class Horizon(Extensible, frozen=True):
 
     products_s: float = 0.0
     jobs_s: float = 0.0
+    spared: frozenset[str] = frozenset()
+    """The jobs whose products were being read when the horizon passed them, and still were when it last moved."""
 
     def merged(self, other: "Horizon") -> "Horizon":
+        """Return the later of each time. It spares no product."""
         products_s, jobs_s = max(self.products_s, other.products_s), max(self.jobs_s, other.jobs_s)
-        return replace(self, products_s=products_s, jobs_s=jobs_s)
+        return replace(self, products_s=products_s, jobs_s=jobs_s, spared=frozenset())
 
     def covers_product(self, record: JobRecord) -> bool:
+        return self.has_passed(record) and record.key not in self.spared
+
+    def has_passed(self, record: JobRecord) -> bool:
         return record.ended_s is not None and record.ended_s < self.products_s
 
     def covers_job(self, record: JobRecord) -> bool:
@@ -67,7 +74,8 @@ class ExpiryPolicy(Extensible, frozen=True):
 
     def horizon_at(self, now_s: float) -> Horizon:
         kept_days = self.products_days, self.jobs_days
-        return Horizon(*(max(0.0, now_s - days * _DAY_S) if days else 0.0 for days in kept_days))
+        products_s, jobs_s = (max(0.0, now_s - days * _DAY_S) if days else 0.0 for days in kept_days)
+        return Horizon(products_s, jobs_s)
 
 
 class ExpiryChange(Struct, frozen=True, forbid_unknown_fields=True):

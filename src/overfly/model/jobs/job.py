@@ -14,6 +14,7 @@ from overfly.model.inputs.fields import Latitude, Longitude
 from overfly.model.operations.latency import Part
 
 CAPTURE = "capture"
+PRODUCT = "product"
 DOWNLINK = "downlink"
 CLOUD_MASK = "cloud_mask"
 
@@ -60,6 +61,15 @@ class Step(Extensible, frozen=True, omit_defaults=True, gc=False):
     """The mission time of the past imagery that `change` compares a capture with, if not the default."""
     before_baseline: bool = False
     """Whether it is the imagery that a capture at `baseline_s` would be compared with by default."""
+    job: str = ""
+    """The key of the job whose product a `product` step stands for."""
+    era: Era = FIRST_ERA
+    yields: str = "raster"
+    """That job's era, and the kind of its product. Admission fills in these two, and `size_mb`."""
+
+    @property
+    def source(self) -> JobId:
+        return JobId(self.job, self.era)
 
     def window_s(self, epoch: datetime) -> tuple[float, float]:
         """Return `window` in mission seconds. Without one, it is all of time."""
@@ -95,6 +105,11 @@ class Job(Extensible, frozen=True, dict=True):
             for source in step.inputs:
                 readers[source] += (step.id,)
         return readers
+
+    @cached_property
+    def product_steps(self) -> tuple[Step, ...]:
+        """The steps that stand for other jobs' products: see `sources.py`."""
+        return tuple(step for step in self.steps if step.op == PRODUCT)
 
     @property
     def product(self) -> str:
@@ -195,6 +210,7 @@ class Quote(Extensible, frozen=True):
     start_s: float
     due_s: float
     first_capture_s: float
+    """For a job without captures, this is when it would take its first input."""
     expected_s: float
     """When the product would be on the ground."""
     earliest_deadline_s: float

@@ -7,7 +7,7 @@ beyond what any fleet could serve. They only keep absurd input away from the pla
 import hashlib
 import math
 from collections import Counter
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from datetime import UTC, datetime
 from itertools import accumulate
 from typing import Annotated, Literal
@@ -33,6 +33,7 @@ from overfly.model.jobs.job import (
     CAPTURE,
     CLOUD_MASK,
     DOWNLINK,
+    PRODUCT,
     IfCloudy,
     Job,
     PastTime,
@@ -95,7 +96,7 @@ class _JobJson(Table, frozen=True):
 
 
 class _StepJson(Struct, frozen=True):
-    """The fields that every step has. Its `op` decides whether it is a `_CaptureJson` or an `_OperationJson`."""
+    """The fields that every step has. Its `op` decides which of the next three types it is."""
 
     id: _Name
     op: str
@@ -158,6 +159,24 @@ class _CaptureJson(Table, frozen=True):
                 )
 
 
+class _ProductJson(Table, frozen=True):
+    """Another job's product, on a fleet with `[ground]`. The steps that read it run at stations."""
+
+    id: str
+    op: str
+    """This is `product`."""
+    job: _Name
+    """The key of a job whose product you may fetch. It may be delivered, or still under way."""
+    inputs: Annotated[tuple[object, ...], Meta(description="left out")] = ()
+    """It has none."""
+
+    def __post_init__(self) -> None:
+        if self.inputs:
+            raise ValueError("a product takes no `inputs`; remove them")
+        if not is_name(self.job):
+            raise ValueError(f"`job` must be {_NAME}, not {shown(self.job)}")
+
+
 class _OperationJson(Table, frozen=True):
     """A processing step or the downlink."""
 
@@ -180,13 +199,37 @@ class _OperationJson(Table, frozen=True):
 def parse_job(raw: object, fleet: Fleet) -> Job:
     """Validate the decoded JSON `raw` and return it as a `Job`. Raise `InputError` if anything in it is invalid."""
     job = _parse_form(raw, fleet)
-    _check_inputs(job.steps, fleet)
-    if fleet.has_plug_ins:
-        check_growth(job.steps, output_sizes_mb(job, fleet), fleet)
+    for step in job.product_steps:
+        _check_product_step(job, step, fleet)
+    if not job.product_steps:
+        check_outputs(job, fleet)
     for step in job.steps:
         if step.max_cloud_percent is not None:
             _check_cloud_limit(job, step, fleet)
     return job
+
+
+def check_outputs(job: Job, fleet: Fleet) -> None:
+    """Raise `InputError` if a step cannot read what it would get. Of other jobs' products, only admission knows."""
+    _check_inputs(job, fleet)
+    if fleet.has_plug_ins:
+        check_growth(job.steps, output_sizes_mb(job, fleet), fleet)
+
+
+def kinds_of(job: Job, fleet: Fleet) -> dict[str, str | None]:
+    """Return what each step yields. It is None for a plug-in which the fleet has not had since a restore.
+
+    A built-in operation yields what it reads.
+    """
+    kinds: dict[str, str | None] = {}
+    for step in job.steps[:-1]:
+        if not step.inputs:
+            kinds[step.id] = step.yields
+        elif step.op in BUILT_IN_OPS:
+            kinds[step.id] = kinds[step.inputs[0]]
+        else:
+            kinds[step.id] = fleet.ops[step.op].yields if step.op in fleet.ops else None
+    return kinds
 
 
 def job_for_any_fleet(raw: object) -> Job | None:
@@ -261,11 +304,10 @@ def output_sizes_mb(
     sizes_mb: dict[str, float] = {}
     for step in job.steps:
         if step.op != DOWNLINK:
-            is_capture = step.op == CAPTURE
             size_mb = (
-                step.size_mb if is_capture else _input_mb(step, sizes_mb) * fleet.ops[step.op].output_ratio
+                _input_mb(step, sizes_mb) * fleet.ops[step.op].output_ratio if step.inputs else step.size_mb
             )
-            if factor and not is_capture:
+            if factor and step.inputs:
                 size_mb *= factor(job.key, step.id)
             sizes_mb[step.id] = limited_mb(known_mb.get(step.id, size_mb) if known_mb else size_mb)
     return sizes_mb
@@ -289,10 +331,10 @@ def peak_data_mb(job: Job, fleet: Fleet) -> float:
 
 
 def duration_s(step: Step, sizes_mb: Mapping[str, float], fleet: Fleet) -> float:
-    """Return how long the step occupies a camera or a processor. The downlink uses neither."""
+    """Return how long the step occupies a camera or a processor. A product and the downlink use neither."""
     if step.op == CAPTURE:
         return fleet.satellite.capture_s
-    if step.op == DOWNLINK:
+    if step.op in (PRODUCT, DOWNLINK):
         return 0.0
     return _input_mb(step, sizes_mb) / fleet.ops[step.op].mb_per_s
 
@@ -304,9 +346,10 @@ def _input_mb(step: Step, sizes_mb: Mapping[str, float]) -> float:
 def _parse_step(raw: object, place: str, fleet: Fleet | None) -> Step:
     step = convert(raw, _StepJson, place)
     place = f"step {step.id!r}"
-    if fleet is not None and step.op not in (ops := (CAPTURE, *fleet.ops, DOWNLINK)):
+    if fleet is not None and step.op not in (ops := (CAPTURE, PRODUCT, *fleet.ops, DOWNLINK)):
         raise InputError(f"{place}: `op` {shown(step.op)} is unknown; {suggestion(step.op, ops)}")
-    kind: type[Table] = _CaptureJson if step.op == CAPTURE else _OperationJson
+    kinds: dict[str, type[Table]] = {CAPTURE: _CaptureJson, PRODUCT: _ProductJson}
+    kind = kinds.get(step.op, _OperationJson)
     fields = msgspec.structs.asdict(convert(raw, kind, place))
     if window := fields.get("window"):
         fields["window"] = _parse_window(window, place)
@@ -321,6 +364,16 @@ def _parse_window(raw: tuple[str, str], place: str) -> tuple[datetime, datetime]
     if opens >= closes:
         raise InputError(f"{place}: `window` must end after it begins; give the earlier time first")
     return opens, closes
+
+
+def _check_product_step(job: Job, step: Step, fleet: Fleet) -> None:
+    if fleet.ground is None:
+        raise InputError(
+            f"step {step.id!r}: the steps that read a product run at stations, and this fleet has no `[ground]`; "
+            "capture the place again, or have an operator add processors on the ground"
+        )
+    if step.job == job.key:
+        raise InputError(f"step {step.id!r}: `job` is this job's own key; name the job that makes the input")
 
 
 def _check_cloud_limit(job: Job, capture: Step, fleet: Fleet) -> None:
@@ -371,20 +424,17 @@ def _in_order(steps: Mapping[str, Step]) -> tuple[Step, ...]:
     return tuple(ordered.values())
 
 
-def _check_inputs(steps: Sequence[Step], fleet: Fleet) -> None:
+def _check_inputs(job: Job, fleet: Fleet) -> None:
     """Raise `InputError` if a built-in operation would get an input that it cannot read, or nothing to compare with."""
-    yields = dict.fromkeys((step.id for step in steps), "raster")
-    for step in steps:
+    yields = kinds_of(job, fleet)
+    for step in job.steps:
         if step.op in BUILT_IN_OPS:
-            kinds = {yields[source] for source in step.inputs}
+            kinds = {str(yields[source]) for source in step.inputs}
             if kinds != {"raster"} and (step.op, kinds) != ("mosaic", {"detections"}):
                 raise InputError(
                     f"step {step.id!r}: {step.op} cannot read {' and '.join(sorted(kinds))}; built-in operations "
                     "take rasters, and mosaic also joins detections, so move this step before the plug-in"
                 )
-            yields[step.id] = kinds.pop()
-        elif step.op in fleet.ops:
-            yields[step.id] = fleet.ops[step.op].yields
         if step.op == "change" and len(fleet.scenes) == 1:
             raise InputError(
                 f"step {step.id!r}: the fleet's `imagery` is one scene, so change has nothing to compare it with; "
@@ -393,6 +443,8 @@ def _check_inputs(steps: Sequence[Step], fleet: Fleet) -> None:
 
 
 def _step_to_json(step: Step) -> dict[str, object]:
+    if step.op == PRODUCT:
+        return {"id": step.id, "op": step.op, "job": step.job}
     if step.op != CAPTURE:
         return {"id": step.id, "op": step.op, "inputs": list(step.inputs)}
     names = (
@@ -416,16 +468,10 @@ def _step_to_json(step: Step) -> dict[str, object]:
 
 
 def planned_type(job: Job, fleet: Fleet) -> str | None:
-    """Return the media type that a job's product has. A built-in operation yields what it reads.
-
-    It is None if the product is that of a plug-in which the fleet has not had since a restore.
-    """
-    step = job.step[job.product]
-    while step.op in BUILT_IN_OPS:
-        step = job.step[step.inputs[0]]
-    if step.op != CAPTURE and step.op not in fleet.ops:
+    """Return the media type that a job's product has, or None if that is no longer known."""
+    if (kind := kinds_of(job, fleet)[job.product]) is None:
         return None
-    return GEOJSON if step.op in fleet.ops and fleet.ops[step.op].yields == "detections" else GEOTIFF
+    return GEOJSON if kind == "detections" else GEOTIFF
 
 
 def product_type(product: bytes) -> str:

@@ -15,6 +15,7 @@ from overfly.model.fleets.fleet import GROUND, Fleet
 from overfly.model.identity import FIRST_ERA, Era, JobId, first_revision
 from overfly.model.jobs.job import Job, Outline
 from overfly.model.jobs.refusals import Obstacle, Refusal
+from overfly.model.jobs.sources import Source
 from overfly.model.operations.performance import Performance
 
 
@@ -104,9 +105,9 @@ class Target(Extensible, frozen=True, array_like=True, gc=False):
 
 
 class Task(Extensible, frozen=True, array_like=True, gc=False):
-    """One step of a job, scheduled on a node at a time. A capture has a target, and any other step has inputs.
+    """One step of a job, scheduled on a node at a time. A capture has a target, and a processing step inputs.
 
-    The node is a satellite, or a station with processors.
+    The node is a satellite, or a station with processors. A `product` step has neither, and its node is a site.
     """
 
     output: Output
@@ -277,8 +278,8 @@ class Plan(Extensible, frozen=True, dict=True):
 
     @property
     def captured_s(self) -> float:
-        """When the last of the captures ends."""
-        return max(task.end_s for task in self.tasks if task.target)
+        """When the last of the captures ends, or 0 if there are none."""
+        return max((task.end_s for task in self.tasks if task.target), default=0)
 
     def nodes(self) -> set[str]:
         """Return every node that the plan relies on."""
@@ -508,6 +509,8 @@ class PlanRequest(Extensible, frozen=True):
     """Only a rehearsal has this: what some jobs are taken to hold, in place of what the ledger has for them."""
     ahead_s: float = 0
     """For a rehearsal: how far `now_s` lies in the future."""
+    sources: dict[str, Source] = {}
+    """The jobs whose products this one reads, by their keys."""
 
     @property
     def present_s(self) -> float:

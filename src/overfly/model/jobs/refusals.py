@@ -24,6 +24,7 @@ class Obstacle(StrEnum):
     # What ran out in the search
     CAMERAS = auto()
     PROCESSORS = auto()
+    NO_PROCESSING_STATION = auto()
     STORAGE = auto()
     CROSSLINKS = auto()
     PASSES = auto()
@@ -35,6 +36,7 @@ class Obstacle(StrEnum):
     SITES = auto()
     OVERFLIGHTS = auto()
     TOO_EARLY = auto()
+    SOURCES = auto()
     # What is kept from the job
     RESERVE = auto()
     RESERVE_WITH_LINES = auto()
@@ -62,7 +64,10 @@ _PASSING = (
     *(Obstacle.OVERLOADED, Obstacle.OVERTAKEN, Obstacle.PLANNED_TOO_LATE, Obstacle.SLOW_HOSTS),
 )
 """The obstacles that pass with time, even in an idle fleet."""
-_OF_THE_JOB = Obstacle.OVERFLIGHTS, Obstacle.TOO_EARLY, Obstacle.TOO_SLOW_TO_PLAN, Obstacle.PLANNER_FAILED
+_OF_THE_JOB = (
+    *(Obstacle.OVERFLIGHTS, Obstacle.TOO_EARLY, Obstacle.SOURCES),
+    *(Obstacle.TOO_SLOW_TO_PLAN, Obstacle.PLANNER_FAILED),
+)
 _SHARED = tuple(it for it in Obstacle if it not in (*_PASSING, *_OF_THE_JOB))
 """The rest are a lack of something that other jobs may have taken."""
 
@@ -110,6 +115,12 @@ class NoWeather(Message, frozen=True):
     capture: str
     is_for_time: bool
     reach: str
+
+
+class BadInput(Message, frozen=True):
+    """A job names a product that it cannot have, or that its steps cannot read."""
+
+    words: str
 
 
 class LongSteps(Message, frozen=True):
@@ -167,6 +178,7 @@ Cause = (
     | WindowAfterDeadline
     | LateBaseline
     | NoWeather
+    | BadInput
     | LongSteps
     | NoStore
     | NoCrosslinks
@@ -289,6 +301,7 @@ _KEPT = "or storage that is kept for urgent jobs, smaller jobs and repairs"
 _SENTENCES = {
     Obstacle.CAMERAS: "the cameras that pass over its targets are fully booked",
     Obstacle.PROCESSORS: "the processors that could run its steps have too little time left",
+    Obstacle.NO_PROCESSING_STATION: "the steps that read a product run at stations, and none with processors is up",
     Obstacle.STORAGE: (
         "the satellites that could hold its data have too little storage left for all its outputs at once, "
         "beside the room that is kept for other jobs and for repairs"
@@ -303,6 +316,7 @@ _SENTENCES = {
     Obstacle.SITES: "too few of the sites that could keep its product are up",
     Obstacle.OVERFLIGHTS: "too few satellites pass over its targets before the deadline",
     Obstacle.TOO_EARLY: f"the daylight or the time window that its captures ask for comes too late; {_WHEN_POSSIBLE}",
+    Obstacle.SOURCES: "the jobs whose products it reads are delivered too late for its deadline",
     Obstacle.RESERVE: f"it could meet its deadline only on camera time, processor time {_KEPT}",
     Obstacle.RESERVE_WITH_LINES: (
         f"it could meet its deadline only on camera time, processor time, time on the lines between stations {_KEPT}"
@@ -378,6 +392,8 @@ def _sentence(cause: Cause) -> str:
                 f"{reach}; order within those, or set `{'repeats' if is_for_time else 'clear_elsewhere'} = true` "
                 "under [weather]"
             )
+        case BadInput(words):
+            return words
         case LongSteps(least_s):
             least = duration_text(least_s)
             return f"even idle processors would need {least} for its steps, which leaves too little time"

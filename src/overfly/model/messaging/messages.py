@@ -117,6 +117,13 @@ class Execute(Message, frozen=True, tag=2):
     charges: Charges = ()
 
 
+class ExecuteOnProducts(Execute, frozen=True, tag=15):
+    """An `Execute` for a site whose tasks include `product` steps."""
+
+    sources: dict[str, JobId] = {}
+    """The job whose product each of those steps stands for."""
+
+
 class EndJobs(Message, frozen=True, tag=3):
     """An order to free all that some jobs have, since they have ended. It is answered with telemetry."""
 
@@ -196,6 +203,7 @@ class NewVersions(Message, frozen=True, tag=20):
 Telecommand = (
     Poll
     | Execute
+    | ExecuteOnProducts
     | EndJobs
     | Release
     | SendSpares

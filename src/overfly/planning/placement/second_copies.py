@@ -5,10 +5,11 @@ stays where it was made, or waits long for its first hop, also gets a *backup*: 
 station's neighbours are the other stations.
 
 A backup must gain time to be worth its link time. Only an output that the old plan protected is owed one in any case,
-since its second copy may have been lost.
+since its second copy may have been lost. Another job's product needs none, since it can be taken again.
 """
 
 from overfly.model.jobs.artifact import Holders
+from overfly.model.jobs.job import PRODUCT
 from overfly.planning.placement.draft import Draft
 from overfly.planning.problem.job_graph import Work
 from overfly.planning.routing.search import ANY_NEIGHBOUR
@@ -39,6 +40,7 @@ def place_backups(draft: Draft, work: Work, delivery_s: int) -> set[str]:
     # A tile that goes down half processed stays needed, since what a station makes of it has only one holder.
     satellites = draft.problem.satellites
     landed = [flow.step for flow in draft.flows if flow.goal >= satellites and flow.step != product]
+    landed = [step for step in landed if graph.job.step[step].op != PRODUCT]
     steps = dict.fromkeys([*work.to_protect, *exports, *landed, *([product] if product in placed else [])])
     progress = draft.problem.request.progress
     owed = {output.step for output in progress.plan.protected} - placed if progress else set()

@@ -17,7 +17,7 @@ import numpy as np
 
 from overfly.contacts.plan import ContactTable
 from overfly.model.fleets.fleet import Fleet
-from overfly.model.jobs.job import CAPTURE, Job
+from overfly.model.jobs.job import Job
 from overfly.model.jobs.job_format import output_sizes_mb
 from overfly.model.operations.performance import AS_DECLARED, LinkKind, Performance
 
@@ -63,7 +63,7 @@ class Expectations:
         """
         variances: dict[str, float] = {}
         for step in self._job.steps[:-1]:
-            if step.op == CAPTURE:
+            if not step.inputs:
                 continue
             time_spread = self._performance.step_time.get(step.op, AS_DECLARED).spread
             spread = math.hypot(time_spread, self._input_spread(step.inputs, self._size_spreads))

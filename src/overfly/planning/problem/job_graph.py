@@ -2,7 +2,8 @@
 
 A *tile pipeline* is a capture with all the steps that depend on that capture alone. It mostly runs on the satellite
 that captures, because processing shrinks the data before it has to cross a link. All other steps are the *merge stage*,
-which runs on one node, the *aggregator*. That is a satellite, or a station with processors.
+which runs on one node, the *aggregator*. That is a satellite, or a station with processors. Other jobs' products
+belong to neither: see `takings.py`.
 """
 
 import math
@@ -102,7 +103,7 @@ class JobGraph:
         self.buffer_s = expected.buffers_s(self.duration_s, self.capture_of)
         """For each step, how long after its expected end its output is booked to leave."""
         self.pipelines = {root: self._pipeline(steps) for root, steps in members.items()}
-        self.merge = tuple(step.id for step in self.steps if step.id not in self.capture_of)
+        self.merge = tuple(step.id for step in self.steps if step.inputs and step.id not in self.capture_of)
         self.exports = {job.product}.union(*(pipeline.exports for pipeline in self.pipelines.values()))
         """The steps whose outputs leave their tile pipeline or the merge stage. The others are *intermediate*."""
         self.slot_s = {capture: max(1, math.ceil(self.duration_s[capture])) for capture in self.pipelines}
@@ -156,7 +157,7 @@ class JobGraph:
         if self.merge and not self._may_merge_on_ground:
             exports_mb = sum(pipeline.export_mb for pipeline in self.pipelines.values())
             needs_mb["the steps that join its captures"] = exports_mb + self.size_mb(self.merge)
-        return max(needs_mb.items(), key=lambda need: need[1])
+        return max(needs_mb.items(), key=lambda need: need[1], default=("its steps", 0))
 
     def _pipeline(self, steps: list[Step]) -> TilePipeline:
         names = tuple(step.id for step in steps)
@@ -177,6 +178,13 @@ class Branch(NamedTuple):
     """The pipeline, if the tile may be captured. In a repair that may be although its data still exists."""
     steps_left: tuple[str, ...] | None
     """The steps that are still to be run on the data that exists. It is None if the tile must be captured."""
+
+
+class Taking(NamedTuple):
+    """The site that takes another job's product for a `product` step, and from when it has it."""
+
+    site: int
+    ready_s: int
 
 
 @dataclass(frozen=True)
@@ -200,11 +208,18 @@ class Work:
     """The steps that have begun and not yet ended."""
     keeps_tiles: bool = False
     """Whether no tile may be captured again unless it must be."""
+    takings: dict[str, Taking] = field(default_factory=dict)
+    """The `product` steps that have just been placed. Their outputs are among those that are `available`."""
 
     @cached_property
     def merge(self) -> tuple[str, ...]:
         """The steps of the merge stage that must be scheduled."""
         return tuple(step for step in self.graph.merge if step in self.steps)
+
+    @property
+    def taken_s(self) -> int:
+        """When the last of the `takings` is ready, or 0."""
+        return max((taking.ready_s for taking in self.takings.values()), default=0)
 
     @property
     def merge_s(self) -> int:

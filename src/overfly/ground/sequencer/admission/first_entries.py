@@ -10,7 +10,7 @@ from overfly.ground.records.schema import LiveJob
 from overfly.ground.sequencer.admission.submissions import Submission
 from overfly.model.codec import encode
 from overfly.model.jobs.history import Revision
-from overfly.model.jobs.job import JobRecord
+from overfly.model.jobs.job import Job, JobRecord
 from overfly.model.jobs.job_format import fingerprint
 from overfly.model.jobs.plan import Plan
 from overfly.model.ports import SiteHost
@@ -79,9 +79,9 @@ class FirstEntries:
         unseen_s = first_s - seen_s + possible_s if tried_s is None else max(0.0, first_s - tried_s)
         return _Unseen(unseen_s, min(unseen_s, possible_s), sites if unseen_s else ())
 
-    def of(self, submission: Submission, plan: Plan, times: Times) -> tuple[JobRecord, LiveJob]:
+    def of(self, submission: Submission, job: Job, plan: Plan, times: Times) -> tuple[JobRecord, LiveJob]:
         """Return what the records are to hold of a job that has its first plan."""
-        job, unseen = submission.job, times.unseen
+        unseen = times.unseen
         revision = Revision(plan.revision, self._host.now(), plan.delivery_s, "admitted")
         record = JobRecord(
             job.key,

@@ -53,14 +53,21 @@ class FirstPlans:
                 f"an operator has paused admission ({self.pause.reason}). Submit the job again once it is resumed",
             )
 
-    def request(self, job: Job, start_s: float, due_s: float, from_s: float) -> PlanRequest:
-        state = self._state
+    async def request(self, job: Job, start_s: float, due_s: float, from_s: float) -> PlanRequest:
+        state, sources = self._state, await self._jobs.sources.of(job)
         avoid = (
             state.to_avoid() | state.slow_to_avoid() | state.stores.crowded_out() | self.room.to_avoid(job)
         )
         share = state.fleet.policy.stations.repair_share if state.membership.behind_with_repairs() else 0
         return PlanRequest(
-            job, from_s, start_s, due_s, avoid, performance=state.performance, repair_share=share
+            job,
+            from_s,
+            start_s,
+            due_s,
+            avoid,
+            performance=state.performance,
+            repair_share=share,
+            sources=sources,
         )
 
     def refusal_for(self, bug: Bug, key: str) -> Refusal:

@@ -40,7 +40,7 @@ class Quotes:
         self._host, self._state, self._writer, self._committer = host, state, writer, committer
         self._plans, self._limits, self._queue = plans, limits, queue
         self._dry_runs, self._tries = 0, DryRuns(host, state)
-        self._rehearsals = Rehearsals(host, state, jobs)
+        self._rehearsals, self._sources = Rehearsals(host, state, jobs), jobs.sources
 
     async def dry_run(
         self, job: Job, received_s: float, who: Principal, rehearsed: Rehearsed | None
@@ -61,7 +61,9 @@ class Quotes:
         submitted_s, usage = (received_s + outset.ahead_s, outset.usage) if outset else (received_s, None)
         try:
             self._plans.check_open()
-            self._plans.room.check(job)
+            if isinstance(resolved := await self._sources.resolve(job, who), Refusal):
+                return self._plans.refusal(resolved)
+            self._plans.room.check(job := resolved)
             with self._queue.place(who, received_s):
                 return await self._limits.dry_run(
                     who, job, submitted_s, partial(self._quote, job, submitted_s, outset), usage
@@ -81,7 +83,7 @@ class Quotes:
             raise Busy
 
         async def request(from_s: float) -> PlanRequest:
-            plain = self._plans.request(job, start_s, due_s, from_s)
+            plain = await self._plans.request(job, start_s, due_s, from_s)
             return outset.applied_to(plain) if outset else plain
 
         self._dry_runs += 1
@@ -95,14 +97,14 @@ class Quotes:
             outset.keep(job, change)
         plan, now_s = change.plan, self._host.now()
         admission = Admission(
-            self._plans.request(job, start_s, due_s, now_s), self._committer.ledger, policy.admission
+            await self._plans.request(job, start_s, due_s, now_s), self._committer.ledger, policy.admission
         )
         captures = [task for task in plan.tasks if task.op == CAPTURE]
         revision = Revision(plan.revision, now_s, plan.delivery_s, "admitted")
         quote = Quote(
             start_s,
             due_s,
-            first_capture_s=min(task.start_s for task in captures),
+            first_capture_s=min(task.start_s for task in captures or plan.tasks),
             expected_s=plan.delivery_s,
             earliest_deadline_s=admission.earliest_deadline_s(plan.delivery_s),
             satellites=tuple(sorted({task.node for task in captures})),

@@ -51,6 +51,8 @@ class Committer:
         self.unsaved: dict[str, dict[str, _Before]] = {}
         """For each job of an unsaved change, all the jobs of that change."""
         self._unpacked: dict[str, _Unpacked] = {}
+        self.awaited: set[str] = set()
+        """The jobs whose products others read. No exchange may move them, since those others would be late."""
         replicas.reset()
 
     def commit(self, change: PlanChange) -> bool:

@@ -60,7 +60,7 @@ class Exchanges:
 
     def proposer_for(self, job: Job) -> Propose | None:
         """Return how to plan an urgent job that must have a plan: unaided if it can be, or else by moving others."""
-        if job.priority != "urgent" or not self._policy.moves.max_jobs:
+        if job.priority != "urgent" or job.product_steps or not self._policy.moves.max_jobs:
             return None
         moving_others, refused = partial(self._moving_others, _Exchange()), None
 
@@ -110,7 +110,7 @@ class Exchanges:
 
         async def seek(done: Future[None]) -> None:
             for key in left:
-                if await self._has_a_quiet_moment() and self._jobs.is_under_way(key):
+                if await self._has_a_quiet_moment() and self._may_move(key):
                     await self._seek(key, propose)
             done.resolve(None)
 
@@ -120,10 +120,11 @@ class Exchanges:
         for done in seekers:
             await done
 
+    def _may_move(self, key: str) -> bool:
+        return self._jobs.is_under_way(key) and not self._jobs.sources.is_tied(self._jobs.saved[key].live.job)
+
     def _may_gain(self, key: str) -> bool:
-        return self._jobs.is_under_way(key) and self._standing(key).is_urgent_and_slow(
-            self._policy, self._state.now_s
-        )
+        return self._may_move(key) and self._standing(key).is_urgent_and_slow(self._policy, self._state.now_s)
 
     async def _seek_for_urgent_jobs(self) -> None:
         await sleep(
@@ -227,4 +228,4 @@ class Exchanges:
         return Standing(job.live.job, job.live.plan, job.record.start_s, job.record.due_s - job.live.unseen_s)
 
     def _standings(self) -> Iterator[Standing]:
-        yield from map(self._standing, filter(self._jobs.is_under_way, self._jobs.saved))
+        yield from map(self._standing, filter(self._may_move, self._jobs.saved))

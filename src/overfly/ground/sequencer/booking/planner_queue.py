@@ -308,7 +308,8 @@ class PlannerQueue:
             has_room = not self._committer.ledger.would_overbook(
                 [plan.reservations for plan in unasked], from_s
             )
-            return is_in_time and has_room and is_wanted() and self._committer.commit(change)
+            is_free = self._committer.awaited.isdisjoint(plan.job for plan in unasked)
+            return is_in_time and has_room and is_free and is_wanted() and self._committer.commit(change)
 
         return await self.holds.commit(unasked, commit)
 

@@ -3,6 +3,8 @@
 import math
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from overfly.ground.bugs import Bug
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.records.schema import refusal_for_size
@@ -69,7 +71,7 @@ class Repairs:
             if not is_awaited():
                 raise Unavailable("the request has been withdrawn")
             self._planners.triage.lend_turn_if_slow(reply := owner.ask(said.AskRepair(asked.key, from_s)))
-            return (await reply).requests[0]
+            return replace((await reply).requests[0], sources=await self._jobs.sources.of(job))
 
         job = self._jobs.saved[asked.key].live.job
         found = await self._planners.plan(

@@ -193,6 +193,6 @@ class Triage:
 
 
 def _place_of(job: Job) -> tuple[float, float, float]:
-    target = next(step for step in job.steps if step.op == CAPTURE)
+    target = next((step for step in job.steps if step.op == CAPTURE), job.steps[0])
     lat, lon = math.radians(target.lat), math.radians(target.lon)
     return math.cos(lat) * math.cos(lon), math.cos(lat) * math.sin(lon), math.sin(lat)

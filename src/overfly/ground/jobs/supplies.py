@@ -1,0 +1,59 @@
+"""Follows the jobs whose products one job reads, and passes on what befalls them.
+
+A fault that sets such a source back is a cause for its reader too. So the reader is named in a failure whenever the
+source is, and whenever the source will miss the time or the site at which the reader's plan takes its product.
+"""
+
+from collections.abc import Iterable, Iterator
+
+from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.telemetry import JobTelemetry
+from overfly.ground.jobs.reviews import Reviews
+from overfly.ground.jobs.setbacks import Setbacks
+from overfly.ground.records.schema import LiveJob
+from overfly.model.jobs.plan import Task
+from overfly.model.jobs.sources import Source
+
+
+class Supplies:
+    def __init__(
+        self, state: FleetState, telemetry: JobTelemetry, setbacks: Setbacks, reviews: Reviews
+    ) -> None:
+        self._state, self._telemetry, self._setbacks, self._reviews = state, telemetry, setbacks, reviews
+        self._logged: set[tuple[str, tuple[str, ...]]] = set()
+
+    @property
+    def no_product(self) -> str | None:
+        """The reason with which the job must fail, if one of its sources has ended without a product."""
+        return next((it.no_product for it in self._telemetry.sources.values() if it.no_product), None)
+
+    def changed(self, sources: Iterable[Source], live: LiveJob) -> None:
+        """Take in the sequencer's word. A source that is much sooner than was planned is good news."""
+        news, policy = {source.key: source for source in sources}, self._state.fleet.policy
+        self._telemetry.sources |= {it.id: news[it.job] for it in live.job.product_steps if it.job in news}
+        gain_s = policy.stations.taking_s + policy.repair.min_gain_s
+        if any(it.key in news and it.ready_s < task.start_s - gain_s for task, it in self._takings(live)):
+            self._reviews.hope()
+
+    def review(self, live: LiveJob) -> None:
+        """Log what has newly set the sources back, and have the plan reviewed if one of them is late."""
+        now_s, admitted_s = self._state.now_s, live.revisions[0].at_s
+        for task, source in self._takings(live):
+            awaits = source.no_product is None and self._telemetry.awaits_source(task, now_s)
+            is_late = awaits or (source.is_delivered and source.ready_s > task.start_s)
+            is_set_back = is_late or source.set_back_s > admitted_s or (source.no_product and source.blamed)
+            if is_set_back and (entry := (source.key, source.blamed)) not in self._logged:
+                self._logged.add(entry)
+                self._setbacks.pass_on(source)
+            if awaits:
+                self._reviews.is_wanted = self._reviews.has_lost_for_good = True
+
+    def late(self, live: LiveJob) -> list[Source]:
+        """Return the sources for which the plan would wait in vain."""
+        now_s = self._state.now_s
+        return [source for task, source in self._takings(live) if self._telemetry.awaits_source(task, now_s)]
+
+    def _takings(self, live: LiveJob) -> Iterator[tuple[Task, Source]]:
+        sources = self._telemetry.sources
+        tasks = live.plan.tasks if sources else ()
+        return ((task, sources[task.output.step]) for task in tasks if task.output.step in sources)

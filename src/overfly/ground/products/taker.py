@@ -1,0 +1,96 @@
+"""Carries out a site's `product` steps: it reads another job's product, and hands it on as that step's output.
+
+The site asks the records whether that job has been delivered, and what the checksum is. So no word from the leader is
+needed, and an old disk's product of the same key is never taken. The bytes come from wherever a client's would.
+
+A step takes no time, so it begins ahead of its task, and is tried again for as long as a command has it.
+"""
+
+import hashlib
+from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
+from functools import partial
+
+from overfly.ground.products.parts import parts_of
+from overfly.ground.products.store import ProductStore
+from overfly.ground.records.registry import Registry
+from overfly.model.errors import Unavailable
+from overfly.model.events.failures import InputUnreadable
+from overfly.model.future import spawn
+from overfly.model.identity import JobId
+from overfly.model.jobs.job import Delivery
+from overfly.model.jobs.plan import Output, Task
+from overfly.model.messaging.messages import ON_TIME_S
+from overfly.model.ports import Host, next_turn, sleep
+from overfly.model.timeouts import SAMPLE_WALL_S
+
+
+class Taker:
+    def __init__(
+        self,
+        host: Host,
+        registry: Registry,
+        products: ProductStore,
+        lead_s: float,
+        on_taken: Callable[[Task, bytes, float], None],
+    ) -> None:
+        """A step begins `lead_s` before its task is due. `on_taken` gets the task, the bytes and their size in MB."""
+        self._host, self._registry, self._products = host, registry, products
+        self._lead_s, self._on_taken = lead_s, on_taken
+        self._tasks: dict[str, dict[Output, Task]] = {}
+        """The tasks that each job's command has, and that have yet to be done."""
+
+    def assign(self, job: str, tasks: Iterable[Task], sources: Mapping[str, JobId]) -> None:
+        """Replace a job's tasks. `sources` has the job that each one's step stands for."""
+        old, new = self._tasks.pop(job, {}), {task.output: task for task in tasks}
+        if new:
+            self._tasks[job] = new
+        for task in (task for task in new.values() if old.get(task.output) != task):
+            begin = partial(self._begin, task, sources[task.output.step])
+            self._host.at(max(self._host.now(), task.start_s - self._lead_s), begin)
+
+    def cancel(self, job: str) -> None:
+        self._tasks.pop(job, None)
+
+    def _is_wanted(self, task: Task) -> bool:
+        return self._tasks.get(task.output.job, {}).get(task.output) == task
+
+    def _begin(self, task: Task, source: JobId) -> None:
+        spawn(self._take(task, source))
+
+    async def _take(self, task: Task, source: JobId) -> None:
+        has_told = False
+        while self._is_wanted(task):
+            if delivery := await self._delivery(source):
+                if (data := await self._read(source.key, delivery)) is not None and self._is_wanted(task):
+                    del self._tasks[task.output.job][task.output]
+                    return self._on_taken(task, data, delivery.size_mb)
+                has_told = has_told or await self._blames_store(task, source.key, delivery)
+            await sleep(self._host, max(ON_TIME_S, SAMPLE_WALL_S * self._host.speed))
+
+    async def _delivery(self, source: JobId) -> Delivery | None:
+        with suppress(Unavailable):
+            record = await self._registry.record(source.key)
+            return record.delivery if record and record.job_id == source else None
+        return None
+
+    async def _read(self, key: str, delivery: Delivery) -> bytes | None:
+        parts, digest = [], hashlib.sha256()
+        for index in parts_of(delivery):
+            if (part := await self._products.read_anywhere(key, delivery, index)) is None:
+                return None
+            parts.append(part)
+            digest.update(part)
+            await next_turn(self._host)
+        return b"".join(parts) if digest.hexdigest() == delivery.sha256 else None
+
+    async def _blames_store(self, task: Task, key: str, delivery: Delivery) -> bool:
+        """Log a failure if the object store holds the task up. Nobody else would: the leader sees only a late task."""
+        if (
+            self._host.now() < task.start_s - ON_TIME_S
+            or await self._products.is_uploaded(key, delivery) is not None
+        ):
+            return False
+        if self._is_wanted(task):
+            self._host.log(InputUnreadable([self._host.name], [task.output.job], key))
+        return True

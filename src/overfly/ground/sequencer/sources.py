@@ -1,0 +1,251 @@
+"""Keeps track of which jobs read which others' products, and keeps those products from being removed.
+
+A source is *held* from before its first reader is planned until its last reader has ended. The records then have the
+key `needed/KEY`, which stops a deletion and exempts the product from expiry: see `records/removals.py`. Any site may
+remove a product, so a source's record is believed only if it was read after that key was written.
+
+A source that is under way and held already costs a further reader neither a read nor a write. After that, each of its
+new plans, its setbacks and its end cost one small message for each reader.
+
+No exchange moves a source or a reader, since an exchange must make no job late.
+"""
+
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, field
+from typing import Protocol
+
+from msgspec.structs import replace
+
+from overfly.ground.records.registry import Registry
+from overfly.ground.records.schema import HEAD, NEEDED, NEEDS, LiveJob, head_of, read_all
+from overfly.ground.records.writer import FencedWriter
+from overfly.ground.sequencer.booking.committer import Committer
+from overfly.ground.sequencer.keeper import FleetKeeper
+from overfly.ground.sequencer.sharding.shards import Shards
+from overfly.ground.stream.messages import WatchSources
+from overfly.model.calls.principal import Principal
+from overfly.model.errors import InputError
+from overfly.model.jobs.history import JobHistory
+from overfly.model.jobs.job import PRODUCT, Job, JobRecord, Step
+from overfly.model.jobs.job_format import check_outputs, kinds_of
+from overfly.model.jobs.refusals import BadInput, Refusal
+from overfly.model.jobs.sources import Source, SourcesChanged
+from overfly.model.ports import Entry, SiteHost, sleep
+from overfly.model.timeouts import BEAT_WALL_S, REST_WALL_S
+
+_FAILED_INPUT = "its input "
+
+
+class Saved(Protocol):
+    record: JobRecord
+    live: LiveJob
+
+
+@dataclass(slots=True)
+class _Held:
+    readers: dict[str, None] = field(default_factory=dict)
+    is_written: bool = False
+    record: JobRecord | None = None
+    """The job's record, once it has ended."""
+    blamed: set[str] = field(default_factory=set)
+    set_back_s: float = 0
+
+
+class Sources:
+    def __init__(
+        self,
+        host: SiteHost,
+        state: FleetKeeper,
+        shards: Shards,
+        registry: Registry,
+        writer: FencedWriter,
+        committer: Committer,
+        saved: Mapping[str, Saved],
+    ) -> None:
+        self._host, self._state, self._shards, self._registry = host, state, shards, registry
+        self._writer, self._committer, self._saved = writer, committer, saved
+        self._held: dict[str, _Held] = {}
+        shards.hear(WatchSources, self._watch)
+
+    def is_tied(self, job: Job) -> bool:
+        """Return whether a job reads another's product, or another reads its own."""
+        return bool(job.product_steps) or job.key in self._held
+
+    # Admission
+
+    async def resolve(self, job: Job, who: Principal) -> Job | Refusal:
+        """Return `job` with what its `product` steps stand for, or why `who` cannot have that. Nothing is held."""
+        if not job.product_steps:
+            return job
+        records = await self._records(_keys_of(job))
+        if refusal := await self._refusal(job, who, records):
+            return refusal
+        steps = [await self._resolved(it, records[it.job]) if it.op == PRODUCT else it for it in job.steps]
+        job = replace(job, steps=tuple(steps))
+        try:
+            check_outputs(job, self._state.fleet)
+        except InputError as error:
+            return Refusal(BadInput(str(error)))
+        return job
+
+    async def hold(self, job: Job, who: Principal) -> Refusal | None:
+        """Hold the sources of a job that `resolve` has passed, and then look at them again.
+
+        Unless the job is then saved, the caller must `let_go`.
+        """
+        if not (keys := _keys_of(job)):
+            return None
+        self._add(job)
+        held = {key: self._held[key] for key in keys}
+        if unwritten := [key for key in keys if not held[key].is_written]:
+            await self._writer.write_in_order(_keys_for(unwritten), ())
+        # An exchange may have moved one just before.
+        while not self._committer.unsaved.keys().isdisjoint(keys):
+            await sleep(self._host, self._state.wall(REST_WALL_S))
+        records = await self._records(keys)
+        for key, record in records.items():
+            held[key].is_written = True
+            held[key].record = record if record.ended else held[key].record
+        return await self._refusal(job, who, records)
+
+    async def let_go(self, job: Job) -> None:
+        if unneeded := self.unneeded_after(job):
+            await self._writer.write_in_order({}, unneeded)
+
+    def unneeded_after(self, job: Job) -> tuple[str, ...]:
+        """Note that a job needs its sources no more. Return the keys that the next write in order must delete."""
+        unneeded = []
+        for key in (key for key in _keys_of(job) if key in self._held):
+            self._held[key].readers.pop(job.key, None)
+            if not self._held[key].readers:
+                del self._held[key]
+                self._committer.awaited.remove(key)
+                unneeded.append(NEEDED + key)
+        return tuple(unneeded)
+
+    def _add(self, job: Job) -> None:
+        for key in _keys_of(job):
+            self._held.setdefault(key, _Held()).readers[job.key] = None
+            self._committer.awaited.add(key)
+
+    async def _records(self, keys: Iterable[str]) -> dict[str, JobRecord]:
+        """Return the records of those of these jobs that exist. Only one that has ended can have lost its product."""
+        ended = [key for key in keys if self._under_way(key) is None]
+        found = dict(zip(ended, await self._registry.records(ended), strict=True)) if ended else {}
+        return {key: it for key in keys if (it := found.get(key) or self._record(key))}
+
+    def _under_way(self, key: str) -> Saved | None:
+        job = self._saved.get(key)
+        return job if job and not job.record.ended else None
+
+    def _record(self, key: str) -> JobRecord | None:
+        return self._saved[key].record if key in self._saved else self._held.get(key, _Held()).record
+
+    async def _refusal(self, job: Job, who: Principal, records: Mapping[str, JobRecord]) -> Refusal | None:
+        """A product that has outlived its time for one reader is not kept on for another."""
+        has_ended = any(record.ended for record in records.values())
+        horizon = head_of(await self._host.records.get(HEAD) if has_ended else None).horizon
+        for step in job.product_steps:
+            if (record := records.get(step.job)) is None or not who.may_see(record):
+                wrong = "is the key of no job of yours; submit that job first"
+            elif record.ended and record.delivery is None:
+                wrong = f"has no product, since it has ended as {record.status}"
+            elif record.removed or horizon.has_passed(record):
+                wrong = "has had its product deleted, or that has expired; order it again under a new key"
+            else:
+                continue
+            return Refusal(BadInput(f"step {step.id!r}: {step.job!r} {wrong}"))
+        return None
+
+    async def _resolved(self, step: Step, record: JobRecord) -> Step:
+        fleet, saved = self._state.fleet, self._saved.get(record.key)
+        job = saved.live.job if saved else None
+        if job is None and fleet.has_plug_ins:
+            history = await self._registry.history(record.key)
+            job = history.job if isinstance(history, JobHistory) and history.job.steps else None
+        kind = kinds_of(job, fleet)[job.product] if job and fleet.has_plug_ins else None
+        size_mb = (
+            record.delivery.size_mb if record.delivery else saved.live.plan.tasks[-1].size_mb if saved else 0
+        )
+        return replace(step, size_mb=size_mb, era=record.era, yields=kind or step.yields)
+
+    # While readers are under way
+
+    async def of(self, job: Job) -> dict[str, Source]:
+        """Return what a planner must know of a job's sources. Only those of a dry run are not known already."""
+        unknown = await self._records([key for key in _keys_of(job) if self._record(key) is None])
+        return {key: self._source(key, unknown.get(key)) for key in _keys_of(job)}
+
+    def changed(self, record: JobRecord) -> None:
+        """Tell a job's readers that it has a new plan, or has ended."""
+        if held := self._held.get(record.key):
+            held.record = record if record.ended else None
+            if job := self._saved.get(record.key):
+                held.blamed.update(job.live.revisions[-1].about)
+            for reader in list(held.readers):
+                self._tell(reader, [record.key])
+
+    def set_back(self, key: str, about: Iterable[str], at_s: float) -> None:
+        if held := self._held.get(key):
+            held.blamed.update(about)
+            held.set_back_s = at_s
+            for reader in list(held.readers):
+                self._tell(reader, [key])
+
+    def _watch(self, word: WatchSources) -> None:
+        if reader := self._under_way(word.key):
+            self._tell(word.key, _keys_of(reader.live.job))
+
+    def _tell(self, reader: str, keys: Iterable[str]) -> None:
+        if self._under_way(reader) and (sources := tuple(self._source(k) for k in keys if k in self._held)):
+            self._shards.of(reader).send(SourcesChanged(reader, sources))
+
+    def _source(self, key: str, record: JobRecord | None = None) -> Source:
+        state, held, saved = self._state, self._held.get(key, _Held()), self._saved.get(key)
+        blamed = held.blamed.union(*(revision.about for revision in saved.live.revisions) if saved else ())
+        source = Source(key, state.now_s, blamed=tuple(sorted(blamed)), set_back_s=held.set_back_s)
+        if (record := record or self._record(key)) is None:
+            return replace(source, no_product=f"{_FAILED_INPUT}{key!r} was lost with the job records")
+        if record.ended_s is None:
+            # The sites must confirm the product, and the records must have it, before it can be taken.
+            ready_s = record.expected_s + state.wall(BEAT_WALL_S)
+            return replace(source, ready_s=ready_s, sites=saved.live.plan.sites if saved else ())
+        if record.delivery is None:
+            return replace(source, no_product=_no_product(record))
+        usual = state.membership.usual_sites(key, record.delivery.sites)
+        sites = [site for site in usual if site in record.delivery.sites] or usual
+        surely = [site for site in sites if state.has_run_since(site, record.ended_s)]
+        return replace(source, ready_s=record.ended_s, sites=tuple(surely or sites), is_delivered=True)
+
+    # A new term
+
+    async def recover(self, needs: Entry | None) -> None:
+        """Hold the sources of the inherited jobs, and no others. `needs` is None if no job has ever had any."""
+        for job in filter(None, map(self._under_way, self._saved)):
+            self._add(job.live.job)
+        if needs is None and not self._held:
+            return
+        written = {entry.key async for entry in read_all(self._host.records, NEEDED, 1000)}
+        if missing := [key for key in self._held if NEEDED + key not in written]:
+            await self._writer.write_in_order(_keys_for(missing), ())
+        for key in sorted(key for key in written if key.removeprefix(NEEDED) not in self._held):
+            await self._writer.write_in_order({}, (key,))
+        for key, record in (await self._records(self._held)).items():
+            self._held[key].is_written, self._held[key].record = True, record if record.ended else None
+
+
+def _keys_of(job: Job) -> list[str]:
+    return list(dict.fromkeys(step.job for step in job.product_steps))
+
+
+def _keys_for(sources: Iterable[str]) -> dict[str, bytes]:
+    return dict.fromkeys((NEEDS, *(NEEDED + key for key in sources)), b"")
+
+
+def _no_product(record: JobRecord) -> str:
+    """A long chain of readers all give the first failure, so that the reason does not grow."""
+    if record.reason and record.reason.startswith(_FAILED_INPUT):
+        return record.reason
+    return f"{_FAILED_INPUT}{record.key!r} " + (
+        f"failed: {record.reason}" if record.reason else "was cancelled"
+    )

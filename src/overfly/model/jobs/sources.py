@@ -1,0 +1,43 @@
+"""What is known of a *source*: a job whose product is an input of another job, its *reader*.
+
+A reader has a `product` step for each source. A plan gives that step to a site that keeps the product, or will. The
+site *takes* the product, which means that it stores the bytes again as that step's output. From there on they are the
+reader's own data, and are sent, saved and read like any other output.
+
+| question | answered by |
+|---|---|
+| May this job name that product, and who keeps it from being removed? | `ground/sequencer/sources.py` |
+| Where and when is it taken? | `planning/problem/takings.py` |
+| How is it taken? | `ground/products/taker.py` |
+| What if its job is late, or fails? | `ground/jobs/supplies.py` |
+"""
+
+from overfly.model.codec import Extensible, Message
+
+
+class Source(Extensible, frozen=True):
+    key: str
+    ready_s: float
+    """When its product is expected to be delivered, or when the job ended."""
+    sites: tuple[str, ...] = ()
+    """The sites that have the product, or are to get it."""
+    is_delivered: bool = False
+    no_product: str | None = None
+    """If the job has ended without a product, the reason with which its readers fail."""
+    blamed: tuple[str, ...] = ()
+    """The nodes whose faults have set the job back."""
+    set_back_s: float = 0
+    """When the latest of those did."""
+
+    def is_late_for(self, site: str, taken_s: float, now_s: float) -> bool:
+        """Return whether a plan by which `site` takes the product at `taken_s` no longer holds."""
+        if self.is_delivered:
+            return self.ready_s > taken_s
+        return max(self.ready_s, now_s) > taken_s or site not in self.sites
+
+
+class SourcesChanged(Message, frozen=True):
+    """The sequencer's word to the job `key`, with the present state of some of its sources."""
+
+    key: str
+    sources: tuple[Source, ...]

@@ -132,10 +132,12 @@ class RemovalWatch:
         if revision and HEAD in put:
             before, self._horizon = self._horizon, head_of(self._world.cluster.get(HEAD)).horizon
             allowed = before.merged(policy_of(self._world.cluster.get(EXPIRY)).horizon_at(now_s))
-            if before.merged(self._horizon) != self._horizon or allowed.merged(self._horizon) != allowed:
+            times = self._horizon.merged(Horizon())
+            comes_back = self.removed_s.keys() & self._horizon.spared
+            if before.merged(times) != times or allowed.merged(times) != allowed or comes_back:
                 self._problems.append(f"removal: at {now_s:.1f} s, {before} becomes {self._horizon}")
         for record in self._trial.records():
-            if record.delivery and record.ended_s < self._horizon.products_s:
+            if record.delivery and self._horizon.covers_product(record):
                 self.removed_s.setdefault(record.key, now_s)
         return revision
 

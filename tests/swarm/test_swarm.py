@@ -16,6 +16,8 @@ from tests.swarm.seeds import (
     FIRST_GROWN,
     FIRST_LAGGING,
     FIRST_OVERLOADED,
+    FIRST_READING,
+    FIRST_REMOVING,
     FIRST_SHARDED,
     FIRST_SURGE,
     FIRST_UNEVEN,
@@ -85,6 +87,13 @@ def test_every_promise_holds_while_nodes_join_and_leave(first: int) -> None:
 
 def test_every_promise_holds_with_processors_on_the_ground() -> None:
     assert problems(GROUND_SEEDS[:14]) == {}
+
+
+@pytest.mark.parametrize("added", [0, FIRST_SHARDED, FIRST_REMOVING, len(GROUND_SEEDS) // 2])
+def test_every_promise_holds_for_jobs_that_read_other_jobs_products(added: int) -> None:
+    results = [play(FIRST_READING + added + seed) for seed in GROUND_SEEDS[:7]]
+    assert {result.seed: result.problems[:3] for result in results if result.problems} == {}
+    assert sum(result.figures["readers_delivered"] for result in results) > 0
 
 
 @pytest.mark.parametrize("first", [FIRST_GROWN, FIRST_GROWN + GROUND_SEEDS.start])

@@ -136,6 +136,8 @@ class Trial:
         self.offer: Callable[[Fault], None] | None = None
         """A nemesis sets this. It injects a fault if that, with its own faults, is within what the promises cover."""
         self.events: list[Event] = []
+        self.other_faults_s: list[float] = []
+        """When faults struck that a record has no line for."""
         self.listeners: list[Callable[[Event], None]] = [raise_internal_error]
         self.busy_until_s = max(workload[-1].at_s, noise.until_s if noise else 0, *(s.from_s for s in shifts))
         """No job comes and no fault ends after this."""
@@ -253,10 +255,11 @@ class Trial:
         # Variation counts as one fault, which holds from the start.
         begun_s = [fault.at for fault in self.faults] + [0.0] * (self.world.variation != EXACT)
         begun_s += [event["t"] for event in self.events if event["event"] == "disturbance"]
+        begun_s += self.other_faults_s
         if causes_s := begun_s + [shift.at_s for shift in self._shifts] + denied_s:
             problems += [f"repairs: {excess}" for excess in excess_repairs(self.events, causes_s)]
         if not begun_s:
-            failures = (e for e in self.events if e["event"] in ("failure", "replanned", "failed"))
+            failures = (e for e in self.own_events() if e["event"] in ("failure", "replanned", "failed"))
             # A shard that a trial has made slow must say so. That may still set no job back.
             failures = (event for event in failures if not event.get("in_shard"))
             failures = without_denials(list(failures), denied_s[0]) if denied_s else failures
@@ -270,6 +273,10 @@ class Trial:
             | {"moved": sum(map(is_move, self.events)), "cloudy": sum(map(is_cloudy, self.events))}
             | {"shared": sum("aim" in event for event in self.events)},
         )
+
+    def own_events(self) -> list[Event]:
+        """Return the events that no other job's fate explains."""
+        return self.events
 
     def _give_up_lost_nodes(self) -> None:
         """Give up each leaving node that is gone for good, as its operator must, once the last fault has come."""

@@ -19,6 +19,7 @@ from overfly.audit.figures import Outcome, Repairs, admission_waits, outcome_of
 from overfly.audit.flight import FlightWork, flight_work
 from overfly.audit.holdings import trace_outputs
 from overfly.audit.injection import check_inactive_nodes
+from overfly.audit.inputs import check_inputs
 from overfly.audit.job_log import JobLog
 from overfly.audit.previews import check_previews
 from overfly.audit.products import Products
@@ -85,6 +86,7 @@ def check_batch(audit: Audit, groups: LinkGroups, repairs: Repairs, batch: Itera
         if (job := log.job) and log.events and _makes_sense(audit, log, job, sizes_mb := audit.sizes_mb(job)):
             traces = trace_outputs(audit, log, sizes_mb)
             executions.add(log, job, sizes_mb, traces)
+            check_inputs(audit, log, job)
             stores.add(log, traces)
             custody.add(log, job, traces)
             arrivals += arrivals_in(audit, traces)

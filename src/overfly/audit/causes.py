@@ -6,6 +6,7 @@ That is one of these, by the time of the event:
 - An event of one of the `SPECIFIC` kinds was true. Each has its own evidence: see `variation.py`, `orbit_changes.py`,
   `denials.py` and `takings.py`.
 - Cloud lay over one of its captures, or its own plug-in failed.
+- A job whose product it reads had one of these causes, or that product was out of reach.
 
 A node often sees only an effect, such as a command that has come too late. So such an event need not name the faulty
 node. It then excuses no late job: see `feasibility.py`.
@@ -22,20 +23,21 @@ from overfly.audit.cloud import cloudy_looks
 from overfly.audit.context import Audit
 from overfly.audit.denials import PASS_DENIED, denial_objection
 from overfly.audit.dependencies import Dependencies, relied_on
-from overfly.audit.events import Failure, Ordered
+from overfly.audit.events import Failure, Ordered, Replanned, Stored, Uploaded
 from overfly.audit.job_log import JobLog
 from overfly.audit.orbit_changes import ORBIT_CHANGED, orbit_objection
-from overfly.audit.outages import Outage
+from overfly.audit.outages import TROUBLES, Outage
 from overfly.audit.overruns import lagged_before
 from overfly.audit.takings import LINK_TAKEN, TAKINGS
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.variation import KINDS, variation_objection
 from overfly.audit.word_of_end import WordOfEnd
 from overfly.imaging.registry import BUILT_IN
-from overfly.model.jobs.job import CAPTURE, DOWNLINK
+from overfly.model.jobs.job import CAPTURE, DOWNLINK, PRODUCT
 
 CHANGES = {ORBIT_CHANGED: orbit_objection, PASS_DENIED: denial_objection}
 SPECIFIC = KINDS | {*CHANGES, *TAKINGS}
+_TAKE_COPIES = "dropout", "rollback", "damage", "corrupt"
 NO_FAULT = "names no node that had had a fault"
 
 
@@ -57,7 +59,16 @@ class Causes:
             or any(self.objection(other) is None for other in self._specific if other.t <= by_s)
             or any(look.t <= by_s for look, _ in cloudy_looks(audit, log))
             or plug_in_failed(audit, log, by_s)
+            or any(self._came_from(source, failure) for source in audit.sources_of(log))
         )
+
+    def _came_from(self, source: JobLog, failure: Failure) -> bool:
+        """A plan that keeps clear of an announced outage is no setback for its own job, but may be for its readers."""
+        has_moved = any(it.cause == "outage" and it.t <= failure.t + SKEW_S for it in source.all(Replanned))
+        has_cause = bool(self._audit.setbacks[source.key]) and Causes(self._audit, source).had_one_for(
+            failure
+        )
+        return has_moved or has_cause or was_out_of_reach(self._audit, source, failure)
 
     def objection(self, failure: Failure) -> str | None:
         """Return why an event of one of the `SPECIFIC` kinds is no cause, or None if it is."""
@@ -94,9 +105,26 @@ def named_faults(audit: Audit, failure: Failure) -> list[tuple[str, Outage]]:
     return audit.outages.causes(failure.about, failure.t + audit.tolerance.act_s)
 
 
+def was_out_of_reach(audit: Audit, source: JobLog, failure: Failure) -> bool:
+    """Return whether `failure` names a station at which a fault may have taken its copy of an input.
+
+    A record has no outages of an object store, so a site is believed that blames one for an input which has gone there.
+    """
+    if (failure.kind, failure.by) == ("input_unreadable", source.key) and audit.fleet.settings.product_store:
+        is_troubled = any(
+            audit.outages.during(site, source.accepted_s, failure.t, TROUBLES) for site in audit.fleet.sites
+        )
+        return is_troubled or any(event.t <= failure.t + SKEW_S for event in source.all(Uploaded))
+    keepers = audit.stations.intersection(piece.node for piece in source.all(Stored))
+    return any(
+        node in keepers and outage.kind in _TAKE_COPIES and outage.end_s >= source.accepted_s
+        for node, outage in named_faults(audit, failure)
+    )
+
+
 def plug_in_failed(audit: Audit, log: JobLog, by_s: float) -> bool:
     """Return whether a satellite with a command for the job reported that one of the job's plug-ins failed."""
-    ours = (CAPTURE, DOWNLINK, *BUILT_IN, *audit.record.summary.stand_ins)
+    ours = (CAPTURE, PRODUCT, DOWNLINK, *BUILT_IN, *audit.record.summary.stand_ins)
     steps = [step.id for step in log.job.steps if step.op not in ours] if log.job else []
     commanded = {command.node for command in log.all(Ordered)}
     return any(

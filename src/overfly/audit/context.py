@@ -3,14 +3,15 @@
 import math
 from bisect import bisect_left
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from copy import copy
 from functools import cached_property
 from itertools import dropwhile
 from typing import NamedTuple
 
-from overfly.audit.events import Delivered, Failure, JobEvent, Ordered, Replanned, Stored
+from overfly.audit.events import Booked, Delivered, Failure, JobEvent, Ordered, Replanned, Stored
 from overfly.audit.geometry import Orbits
-from overfly.audit.job_log import JobLogs
+from overfly.audit.job_log import JobLog, JobLogs
 from overfly.audit.outages import Outages
 from overfly.audit.record import Contact, Record
 from overfly.audit.room import Room
@@ -59,6 +60,7 @@ class Audit:
         self.job_logs = JobLogs(record)
         self.room = Room(record, self.job_logs, self.outages)
         self._jobs: dict[str, Job | None] = {}
+        self._products_mb: dict[tuple[str, float], float] = {}
         self.overruns = [f for f in record.failures if f.kind == "overrun" and f.lag_s > 0]
         self.overruns_of: defaultdict[str, list[Failure]] = defaultdict(list)
         for overrun in self.overruns:
@@ -95,7 +97,53 @@ class Audit:
 
     def sizes_mb(self, job: Job) -> dict[str, float]:
         """Return the real size of each of the job's outputs."""
-        return output_sizes_mb(job, self.fleet, self.record.variation.size_factor)
+        return self._sizes_mb(job, self.record.variation.size_factor, math.inf)
+
+    def declared_mb(self, job: Job) -> dict[str, float]:
+        """Return the size of each of the job's outputs by the fleet file.
+
+        Another job's product was booked by what was known of it then, so it counts as the least that it was.
+        """
+        return self._sizes_mb(job, None, 1)
+
+    def _sizes_mb(
+        self, job: Job, factor: Callable[[str, str], float] | None, most: float
+    ) -> dict[str, float]:
+        known_mb = {step.id: self._product_mb(step.job, most) for step in job.product_steps}
+        return output_sizes_mb(job, self.fleet, factor, known_mb)
+
+    def _product_mb(self, key: str, most: float) -> float:
+        """Return the size of a job's product if no output varies by a factor above `most`."""
+        if (key, most) not in self._products_mb:
+            self._products_mb[key, most] = 0  # Jobs that were refused may name each other.
+            if job := self.job(key):
+                factor = self.record.variation.size_factor
+                sizes_mb = self._sizes_mb(job, lambda *output: min(most, factor(*output)), most)
+                self._products_mb[key, most] = sizes_mb[job.product]
+        return self._products_mb[key, most]
+
+    def sources_of(self, log: JobLog) -> list[JobLog]:
+        """Return the jobs whose products one reads, as far as they were admitted before it."""
+        if not (log.job and log.job.product_steps and log.all(Booked)):
+            return []
+        keys = dict.fromkeys(step.job for step in log.job.product_steps)
+        sources = (self.job_logs[key] for key in keys if key in self.job_logs)
+        return [source for source in sources if source.may_be_admitted_by(log.all(Booked)[0].t)]
+
+    @cached_property
+    def readers_of(self) -> defaultdict[str, list[str]]:
+        """The keys of the admitted jobs that read each job's product."""
+        readers: defaultdict[str, list[str]] = defaultdict(list)
+        for log in self.job_logs.values() if self.fleet.ground else ():
+            for source in self.sources_of(log):
+                readers[source.key].append(log.key)
+        return readers
+
+    def without_verdict(self) -> "Audit":
+        """Return this audit for a second look at a job, in which what is wrong with that is not flagged again."""
+        other = copy(self)
+        other.verdict = Verdict()
+        return other
 
     def hardware(self, node: str, time_s: float, version: int | None = None) -> Capabilities:
         """Return what a node has by the fleet file that holds at a time, of all or of those up to `version`."""

@@ -40,7 +40,7 @@ def critical_path(log: JobLog, fleet: Fleet) -> list[Leg]:
     walk, product = _Walk(log, fleet), log.job.product
     output = Output(product, deliveries[0].attempts.get(product, 0))
     walk.carry("downlink", walk.last_piece([output], {s.name for s in fleet.stations}, log.ended_s))
-    while isinstance(made := log.made.get(output), Computed):
+    while isinstance(made := log.made.get(output), Computed) and made.inputs:
         walk.back("work", made.step, made.node, made.start)
         inputs = [Output(*named) for named in made.inputs.items()]
         piece = walk.last_piece(inputs, {made.node}, made.start)
@@ -152,11 +152,12 @@ class _Walk:
         if made := self._log.made.get(output):
             self.back(part, made.step, made.node, made.t)
 
-    def command(self, capture: Captured) -> None:
+    def command(self, capture: Captured | Computed) -> None:
         """Add the legs from the job's start to `capture`: the command's uplink, and the wait for the access window.
 
         If a revised plan asked for the capture, the time between the first plan and that one counts as `repair`. The
         time for which commands are held back on purpose, until shortly before the capture, counts as `access`.
+        So does the wait for another job's product.
         """
         step, node = capture.step, capture.node
         known = self._plans[: bisect_right(self._plans, capture.start, key=lambda plan: plan.t)]

@@ -17,7 +17,7 @@ from overfly.audit.outages import KILLS, STOPS
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
 from overfly.model.fleets.fleet import Camera
-from overfly.model.jobs.job import CAPTURE, Job, Step
+from overfly.model.jobs.job import CAPTURE, PRODUCT, Job, Step
 
 _SUN_MODEL_DEG = 0.05
 """The tolerance on the Sun's elevation. Two correct formulas for the Sun's position differ by less than this."""
@@ -61,6 +61,8 @@ class Executions:
                 wrong: str | None = f"repeats the attempt of {log.made[event.output].t:.1f} s"
             elif isinstance(event, Captured) and event.node in self._audit.stations:
                 wrong = "is not in orbit"
+            elif isinstance(event, Computed) and step.op == PRODUCT:
+                wrong = None  # It needs neither time nor a processor: see `inputs.py`.
             elif isinstance(event, Computed) and not self._audit.processors(event.node):
                 wrong = "is on a node that has no processor"
             elif isinstance(event, Captured) != (step.op == CAPTURE):

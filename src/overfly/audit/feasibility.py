@@ -16,23 +16,35 @@ Nothing in orbit excuses a job whose product was on the ground in good time.
 
 Cloud over a capture that asked for a limit excuses both: see `cloud.py`. So do the other true causes of `causes.py`.
 
+What would excuse a job excuses those that read its product, if an event names them too. Those fail when it does.
+
 No failure event may name a job that nothing has set back, however punctual it is. No run may have an `internal_error`.
 """
 
 from functools import partial
 
-from overfly.audit.causes import CHANGES, NO_FAULT, SPECIFIC, Causes, named_faults, plug_in_failed
+from overfly.audit.causes import (
+    CHANGES,
+    NO_FAULT,
+    SPECIFIC,
+    Causes,
+    named_faults,
+    plug_in_failed,
+    was_out_of_reach,
+)
 from overfly.audit.cloud import cloudy_looks, is_excused_by_cloud
 from overfly.audit.context import Audit
 from overfly.audit.dependencies import Dependencies, relied_on
-from overfly.audit.events import Booked, Failure
+from overfly.audit.events import Booked, Failure, Replanned
+from overfly.audit.inputs import failed_with_source
 from overfly.audit.job_log import JobLog
-from overfly.audit.outages import DELAYS, DISTURBANCES, STOPS, Outage
+from overfly.audit.outages import DELAYS, TROUBLES, Outage
 from overfly.audit.overruns import overran
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.variation import KINDS
 from overfly.audit.verdict import Rule
 
+_PASSED_ON = "input_set_back"
 _TOO_LATE = "was logged only once the job was late"
 _WAS_DOWN = "names nothing that can have held up a product which was on the ground in time"
 
@@ -73,8 +85,32 @@ def _is_excused(audit: Audit, log: JobLog) -> bool:
     return (
         explained(audit, log)
         or is_excused_by_cloud(audit, log)
+        or failed_with_source(audit, log)
+        or any(_is_excused_by_source(audit, log, source) for source in audit.sources_of(log))
         or (plug_in_failed(audit, log, log.ended_s) if log.ending == "failed" else overran(audit, log))
     )
+
+
+def _is_excused_by_source(audit: Audit, log: JobLog, source: JobLog) -> bool:
+    """Return whether an event has named the job in time, for a source that had a true cause while it was awaited."""
+    named = [
+        failure
+        for failure in audit.setbacks[log.key]
+        if failure.t <= log.ended_s + SKEW_S
+        if failure.t <= log.due_s + audit.tolerance.act_s or _ground_was_recovering(audit, failure.t, [])
+    ]
+    if any(was_out_of_reach(audit, source, failure) for failure in named):
+        return True
+    blamed = {node for failure in audit.setbacks[source.key] for node in failure.about}
+    blamed.update(node for repair in source.all(Replanned) for node in repair.about)
+    is_passed_on = any(
+        it.by == source.key and blamed.issuperset(it.about) for it in named if it.kind == _PASSED_ON
+    )
+    # A source that has ended since can no longer pass its setback on, so the reader may name the nodes itself.
+    is_named = is_passed_on or any(
+        not blamed.isdisjoint(node for node, _ in named_faults(audit, it)) for it in named
+    )
+    return is_named and source.ended_s > log.submitted_s and _is_excused(audit, source)
 
 
 def _flag_unexcused(audit: Audit, log: JobLog) -> None:
@@ -191,7 +227,6 @@ def _ground_was_recovering(audit: Audit, time_s: float, named: list[Outage]) -> 
     ]
     spells += [(outage, outage.end_s) for outage in named if outage.nodes[0] in audit.stations]
     return audit.outages.control_is_out(time_s, recovery_s) or any(
-        outage.kind in STOPS | DISTURBANCES | {"isolate"}
-        and outage.begin_s - audit.tolerance.act_s <= time_s <= end_s + recovery_s
+        outage.kind in TROUBLES and outage.begin_s - audit.tolerance.act_s <= time_s <= end_s + recovery_s
         for outage, end_s in spells
     )

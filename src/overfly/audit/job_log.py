@@ -161,6 +161,19 @@ class JobLog:
     def refused(self) -> bool:
         return not self.admission and any(call.code == 409 for call in self.submits)
 
+    @property
+    def accepted_s(self) -> float:
+        """When ground control accepted the product. That is logged once it is in the records, which may be later."""
+        wait_s = next((event.wait_s for event in self.all(Delivered)), None)
+        return min(
+            self.endings.get("delivered", math.inf), math.inf if wait_s is None else self.start_s + wait_s
+        )
+
+    def may_be_admitted_by(self, time_s: float) -> bool:
+        return bool(self.all(Booked)) and any(
+            call.code not in (409, 422) and call.sent <= time_s + SKEW_S for call in self.submits
+        )
+
     def plans_during(self, from_s: float, until_s: float) -> list[Booked]:
         """Return the plans that were in force at some time in this span."""
         plans = [plan for plan in self.all(Booked) if plan.t <= until_s + SKEW_S]

@@ -20,6 +20,8 @@ ONE_SHOT = frozenset({"miss", "corrupt"})
 DELAYS = frozenset({"lag", "shard"})
 """These may cost a job time, and nothing else."""
 DISTURBANCES = DELAYS | {"noise"}
+TROUBLES = STOPS | DISTURBANCES | {"isolate"}
+"""At a control site, these may keep ground control from acting."""
 
 
 @dataclass

@@ -1,10 +1,13 @@
 """Checks promise 3 and delivery: a job has one product, with one lineage and the right bytes, at two ground sites.
 
 Each product is recomputed from the captures that were accepted, so a wrong input at any step changes its checksum.
+Another job's product is recomputed in the same way where it is an input.
 """
 
 import hashlib
 import math
+from collections.abc import Callable
+from functools import lru_cache
 from typing import NamedTuple
 
 from overfly.audit.context import Audit
@@ -19,7 +22,9 @@ from overfly.imaging.imager import Imager
 from overfly.imaging.raster import Shot
 from overfly.model.errors import OverflyError
 from overfly.model.fleets.fleet import Fleet
-from overfly.model.jobs.job import Job, Step
+from overfly.model.jobs.job import PRODUCT, Job, Step
+
+_KEPT_INPUTS = 64
 
 
 class _Recipe(NamedTuple):
@@ -58,12 +63,7 @@ class Products:
         if wrong := _wrong_lineage(log, job, accepted):
             audit.flag(Rule.LINEAGE, f"job {log.key}: the product of {accepted.t:.1f} s {wrong}")
             return
-        shots = {
-            event.step: shot_of(event, job.step[event.step])
-            for event in log.all(Captured)
-            if accepted.attempts[event.step] == event.attempt
-        }
-        self._recipes.append(_Recipe(job, sizes_mb, shots, accepted.sha256))
+        self._recipes.append(_recipe_of(log, job, sizes_mb))
 
         product = traces[Output(job.product, accepted.attempts[job.product])]
         on_ground = [
@@ -87,8 +87,7 @@ class Products:
             audit.flag(Rule.VANISHED, f"job {log.key}: delivered at {accepted.t:.1f} s, but never fetched")
 
     def finish(self) -> None:
-        fleet, stand_ins = self._audit.fleet, self._audit.record.summary.stand_ins
-        digests = _digests(fleet, stand_ins, self._recipes) if self._recipes else []
+        digests = _digests(self._audit, self._recipes) if self._recipes else []
         for recipe, sha256 in zip(self._recipes, digests, strict=True):
             if sha256 != recipe.sha256:
                 self._audit.flag(
@@ -170,30 +169,61 @@ def _wrong_lineage(log: JobLog, job: Job, accepted: Delivered) -> str | None:
     return None
 
 
-def _digests(fleet: Fleet, stand_ins: tuple[str, ...], recipes: list[_Recipe]) -> list[str]:
+def _recipe_of(log: JobLog, job: Job, sizes_mb: dict[str, float]) -> _Recipe:
+    accepted = log.all(Delivered)[0]
+    shots = {
+        event.step: shot_of(event, job.step[event.step])
+        for event in log.all(Captured)
+        if accepted.attempts[event.step] == event.attempt
+    }
+    return _Recipe(job, sizes_mb, shots, accepted.sha256)
+
+
+def _digests(audit: Audit, recipes: list[_Recipe]) -> list[str]:
     """Recompute the product of each recipe, and return its SHA-256, or an error message if that fails."""
-    imager = Imager(fleet, stand_ins)
+    imager, begun = Imager(audit.fleet, audit.record.summary.stand_ins), set[str]()
+
+    @lru_cache(maxsize=_KEPT_INPUTS)
+    def product_of(key: str) -> bytes:
+        log = audit.job_logs.get(key)
+        if key in begun or not (log and log.job and log.all(Delivered)):
+            raise OverflyError(f"its input {key} has none")
+        if wrong := _wrong_lineage(log, log.job, log.all(Delivered)[0]):
+            raise OverflyError(f"that of its input {key} {wrong}")
+        begun.add(key)
+        try:
+            return _remade(imager, _recipe_of(log, log.job, audit.sizes_mb(log.job)), product_of)
+        finally:
+            begun.remove(key)
+
     digests = []
     for recipe in recipes:
         try:
-            digests.append(_digest(fleet, imager, recipe))
+            digests.append(_digest(audit.fleet, imager, recipe, product_of))
         except OverflyError as error:
             digests.append(f"no product: {error}")
     return digests
 
 
-def _digest(fleet: Fleet, imager: Imager, recipe: _Recipe) -> str:
+def _digest(fleet: Fleet, imager: Imager, recipe: _Recipe, product_of: Callable[[str], bytes]) -> str:
     job, sizes_mb, shots, _ = recipe
     if job.product in shots and fleet.settings.is_large(sizes_mb[job.product]):
         digest = hashlib.sha256()
         for chunk in imager.stream(shots[job.product], sizes_mb[job.product], product=True).chunks:
             digest.update(chunk)
         return digest.hexdigest()
+    return hashlib.sha256(_remade(imager, recipe, product_of)).hexdigest()
+
+
+def _remade(imager: Imager, recipe: _Recipe, product_of: Callable[[str], bytes]) -> bytes:
+    job, sizes_mb, shots, _ = recipe
     made: dict[str, bytes] = {}
     for step in job.steps[:-1]:
         size_mb, product = sizes_mb[step.id], step.id == job.product
         if step.id in shots:
             made[step.id] = imager.capture(shots[step.id], size_mb, product=product)
+        elif step.op == PRODUCT:
+            made[step.id] = product_of(step.job)
         else:
             made[step.id] = imager.compute(step.op, [made[s] for s in step.inputs], size_mb, product=product)
-    return hashlib.sha256(made[job.product]).hexdigest()
+    return made[job.product]

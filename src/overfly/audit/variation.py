@@ -15,7 +15,6 @@ from overfly.audit.holdings import usable_changes
 from overfly.audit.tolerance import SIZE_MB, SKEW_S
 from overfly.audit.verdict import Rule
 from overfly.model.jobs.job import CAPTURE, Job
-from overfly.model.jobs.job_format import output_sizes_mb
 
 KINDS = frozenset({"slow_step", "large_output", "slow_contact"})
 
@@ -59,7 +58,7 @@ def _untruth(audit: Audit, failure: Failure) -> str | None:
     step = job.step.get(failure.step) if job and isinstance(failure.step, str) else None
     if job is None or step is None or step.op == CAPTURE or step.id == job.steps[-1].id:
         return "names no processing step"
-    booked_mb = output_sizes_mb(job, audit.fleet)
+    booked_mb = audit.declared_mb(job)
     if failure.kind == "large_output":
         is_worse = audit.sizes_mb(job)[step.id] > booked_mb[step.id]
     else:

@@ -47,6 +47,9 @@ class Rule(StrEnum):
     SET_BACK = "promise-5.set-back"
     VARIATION = "promise-5.variation"
     CLOUD = "promise-5.cloud"
+    INPUT_NAMED = "inputs.named"
+    INPUT_TAKEN = "inputs.taken"
+    INPUT_REASON = "inputs.reason"
     EVENTS = "record.events"
     CLIENTS = "record.clients"
     FAULTS = "record.faults"
@@ -61,6 +64,7 @@ _HEADINGS = {
     "promise-3": "3. One product, from one result per step",
     "promise-4": "4. Status never moves backward",
     "promise-5": "5. Admitted means feasible",
+    "inputs": "Products as inputs",
     "record": "The record is whole and agrees with itself",
 }
 
@@ -106,6 +110,8 @@ def render(verdict: Verdict) -> str:
     lines.append("")
     for group, heading in _HEADINGS.items():
         broken = [rule for rule in Rule if verdict.counts[rule] and rule.startswith(f"{group}.")]
+        if group == "inputs" and not broken:
+            continue  # Most runs have none.
         lines.append(f"{'BROKEN' if broken else 'held':<7}{heading}")
         for rule in broken:
             shown = [violation.message for violation in verdict.violations if violation.rule is rule]

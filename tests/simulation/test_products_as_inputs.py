@@ -1,0 +1,153 @@
+"""Jobs that read other jobs' products, delivered or still under way, and what befalls either."""
+
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from overfly.imaging.imager import Imager
+from overfly.model.calls.principal import FIRST_OPERATOR, Principal
+from overfly.model.jobs.expiry import ExpiryChange
+from tests.simulation.reading import Reading, reader
+from tests.simulation.stage import SUBMITTED_S, chain
+from tests.swarm.jobs import Json
+from tests.swarm.removing import OBJECT_STORE, with_settings
+
+ARCHIVED_S = 3 * 3600
+ADA, BOB = Principal("ada", "analyst"), Principal("bob", "analyst")
+
+
+@pytest.mark.parametrize("at_s", [SUBMITTED_S + 60, ARCHIVED_S], ids=["under way", "archived"])
+@pytest.mark.parametrize("shape", ["ground", "ground-slow-lines", "ground-outpost"])
+def test_a_joined_product_is_on_time_and_equals_its_inputs_merged_directly(
+    tmp_path: Path, shape: str, at_s: float
+) -> None:
+    stage = Reading(tmp_path, reader("west", "east", deadline_s=6 * 3600), at_s=at_s, shape=shape)
+    expected_s = stage.until("booked", job="joined")["expected_s"]
+    assert stage.until("delivered", job="joined")["t"] == pytest.approx(expected_s, abs=10)
+    inputs, size_mb = [stage.product("west"), stage.product("east")], stage.record("joined").delivery.size_mb
+    assert size_mb == pytest.approx(0.9 * 2 * 360)
+    assert stage.product("joined") == Imager(stage.world.fleet).compute(
+        "mosaic", inputs, size_mb, product=True
+    )
+    assert all(stage.world.fleet.is_station(event["node"]) for event in stage.all("computed", job="joined"))
+    assert not stage.all("relayed", job="west")[2:], "only the clients' downloads cross a line unbooked"
+    stage.keeps_every_promise()
+
+
+def test_a_chain_of_readers_a_bare_copy_and_a_job_with_a_capture_of_its_own_are_delivered(
+    tmp_path: Path,
+) -> None:
+    mixed = reader("joined", key="mixed", op="change")
+    mixed["steps"][1]["inputs"] = ["joined", "cap"]
+    mixed["steps"].append({"id": "cap", "op": "capture", "lat": -20, "lon": -140, "size_mb": 300})
+    stage = Reading(tmp_path, reader("west", "east"), mixed, reader("west", key="copy", op=None))
+    assert stage.keeps_every_promise().figures["delivered"] == 5
+    assert stage.record("copy").delivery.sha256 == stage.record("west").delivery.sha256
+
+
+def test_a_product_is_read_from_the_object_store(tmp_path: Path) -> None:
+    with with_settings(OBJECT_STORE):
+        stage = Reading(tmp_path, reader("west", "east"), at_s=ARCHIVED_S)
+    stage.run(ARCHIVED_S - 1)
+    assert not any(stage.world.machines[it].core.products.shelf.has("west") for it in stage.world.fleet.sites)
+    assert stage.keeps_every_promise().figures["delivered"] == 3
+
+
+def test_a_fault_that_sets_a_source_back_is_a_cause_for_its_reader_and_for_that_ones_reader(
+    tmp_path: Path,
+) -> None:
+    stage = Reading(tmp_path, reader("west", "east"), reader("joined", key="second", op="change"))
+    stage.until("booked", job="second")
+    camera = stage.plan("west").tasks[0].node
+    stage.strike("dropout", camera, for_s=7200)
+    assert stage.keeps_every_promise().figures["delivered"] == 4
+    for key, source in (("joined", "west"), ("second", "joined")):
+        assert camera in stage.all("failure", kind="input_set_back", jobs=[key], by=source)[0]["about"]
+        assert stage.all("replanned", job=key)
+
+
+def test_a_reader_fails_with_the_reason_of_a_source_that_has_no_product(tmp_path: Path) -> None:
+    stage = Reading(tmp_path, reader("west", "east"), reader("joined", key="second", op="change"))
+    stage.until("booked", job="second")
+    assert stage.ask(stage.leader(), "cancel", "west").code == 200
+    stage.run(60)
+    assert {stage.record(key).reason for key in ("joined", "second")} == {"its input 'west' was cancelled"}
+    assert not stage.record("east").ended and not stage.all("failure")
+    again = stage.ask(stage.leader(), "submit", "again", reader("west", key="again"))
+    assert (again.code, again.is_refusal) == (409, True) and "ended as cancelled" in again.reason
+
+
+@pytest.mark.parametrize("victim", ["leader", "taker"])
+@pytest.mark.parametrize("at_s", [SUBMITTED_S + 60, ARCHIVED_S], ids=["under way", "archived"])
+def test_a_reader_outlasts_the_loss_of_a_site(tmp_path: Path, victim: str, at_s: float) -> None:
+    stage = Reading(tmp_path, reader("west", "east"), at_s=at_s)
+    stage.until("booked", job="joined")
+    stage.strike("dropout", stage.leader() if victim == "leader" else stage.taker_of("west"), for_s=3600)
+    figures = stage.keeps_every_promise().figures
+    assert (figures["delivered"], figures["late"]) == (3, 0)
+
+
+def test_a_product_is_neither_deleted_nor_expired_while_a_job_under_way_reads_it(tmp_path: Path) -> None:
+    stage = Reading(tmp_path, reader("west", not_before_s=2 * 3600), at_s=ARCHIVED_S)
+    stage.until("booked", job="joined")
+    assert stage.call(lambda core: core.service.delete_product("west", FIRST_OPERATOR)).code == 409
+    stage.call(lambda core: core.expiry.change(ExpiryChange(products_days=1 / 24), FIRST_OPERATOR))
+    stage.strike("reboot", stage.leader(), for_s=300)
+    stage.run(3600)
+    assert [stage.ask(stage.leader(), "product", key).code for key in ("west", "east")] == [200, 410]
+    assert stage.call(lambda core: core.service.delete_product("west", FIRST_OPERATOR)).code == 409
+    assert "expired" in stage.ask(stage.leader(), "submit", "late", reader("west", key="late")).reason
+    stage.until("delivered", job="joined")
+    stage.run(600)
+    assert stage.ask(stage.leader(), "product", "west").code == 410
+    assert not any(stage.world.machines[it].core.products.shelf.has("west") for it in stage.world.fleet.sites)
+    stage.keeps_every_promise()
+
+
+def test_a_refused_reader_holds_nothing_and_is_told_a_deadline_that_fits(tmp_path: Path) -> None:
+    stage = Reading(tmp_path)
+    stage.until("booked", job="east")
+    refusal = stage.ask(stage.leader(), "submit", "joined", reader("west", deadline_s=300))
+    assert refusal.code == 409 and "the jobs whose products it reads are delivered too late" in refusal.reason
+    fitting = reader("west", deadline_s=refusal.earliest_deadline_s)
+    assert stage.call(lambda core: core.service.quote(fitting, FIRST_OPERATOR)).satellites == ()
+    stage.until("delivered", job="west")
+    stage.run(60)
+    assert stage.call(lambda core: core.service.delete_product("west", FIRST_OPERATOR)).code == 200
+    assert "deleted" in stage.ask(stage.leader(), "submit", "joined", reader("west")).reason
+
+
+def test_another_analysts_job_is_refused_in_the_words_for_one_that_does_not_exist(tmp_path: Path) -> None:
+    stage = Reading(tmp_path)
+    stage.until("booked", job="east")
+
+    def answers(who: Principal) -> list[Any]:
+        job = reader("secret")
+        return [
+            stage.call(lambda core, ask=ask: getattr(core.service, ask)(job, who))
+            for ask in ("quote", "submit")
+        ]
+
+    unknown = [(answer.code, answer.reason) for answer in answers(BOB)]
+    assert stage.call(lambda core: core.service.submit(chain("secret"), ADA)).code == 201
+    assert [(answer.code, answer.reason) for answer in answers(BOB)] == unknown
+    assert [code for code, _ in unknown] == [409, 409]
+    assert answers(ADA)[1].code == 201
+
+
+@pytest.mark.parametrize(
+    ("shape", "job", "code", "words"),
+    [
+        ("five-sites", reader("west"), 422, "has no `[ground]`"),
+        ("ground", reader("joined"), 422, "this job's own key"),
+        ("ground-lines-only", reader("west"), 409, "processors"),
+    ],
+)
+def test_a_reader_that_cannot_be_served_is_told_why(
+    tmp_path: Path, shape: str, job: Json, code: int, words: str
+) -> None:
+    stage = Reading(tmp_path, shape=shape)
+    stage.until("booked", job="west")
+    answer = stage.ask(stage.leader(), "submit", "joined", job)
+    assert answer.code == code and words in answer.reason

@@ -4,7 +4,7 @@ import glob
 import io
 import math
 import zipfile
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from datetime import datetime
 from os import PathLike
@@ -17,7 +17,10 @@ from msgspec.structs import asdict
 
 from overfly.client.connection import AnyPath, decoded, query_string, segment_of
 from overfly.client.products import PRODUCT_SUFFIXES, Files, ProductCalls, files_for, write_whole
+from overfly.client.vrt import VRT_SIGN, vrt_of
 from overfly.model.errors import Gone, InputError, NoAnswer
+from overfly.model.inputs.own_files import is_foreign
+from overfly.model.jobs.job_format import product_file
 from overfly.model.timeouts import HUNG_WALL_S
 from overfly.orders.order import (
     MAX_PER_PAGE,
@@ -125,6 +128,28 @@ class OrderCalls(ProductCalls):
             except Gone as gone:
                 results[key] = gone
         return results
+
+    def download_picture(
+        self, order: Order, folder: AnyPath, parts: Sequence[Path] | None = None
+    ) -> Path | None:
+        """Write one picture of an order in parts, and return its file. Return None if it has no two parts to show.
+
+        That is the product of the order's `joined` job, or else a VRT of the parts. Those are then downloaded too,
+        unless `parts` names their files in the folder.
+        """
+        folder, name = place_for(order, folder), f"{order.key}.joined"
+        if order.joined and order.joined.status == "delivered":
+            with suppress(Gone):
+                return self.download(order.joined.job, files_for(name, folder).product).product
+        parts = (
+            [files.product for files in self.download_order(order.key, folder)] if parts is None else parts
+        )
+        if len(parts) < 2 or (vrt := vrt_of(parts)) is None:
+            return None
+        if is_foreign(path := (folder / product_file(name)).with_suffix(".vrt"), VRT_SIGN):
+            raise InputError(f"{path}: the order's picture would overwrite it; download to another folder")
+        write_whole(path, vrt)
+        return path
 
     def download_new(self, key: str, folder: AnyPath) -> list[Path]:
         """Download what is new since each pixel's last clear look, in a period of a standing `change`.

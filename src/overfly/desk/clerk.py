@@ -110,7 +110,7 @@ class Clerk:
         for order in self._books.all(Order):
             if progress.is_over(order, now):
                 self._start("give up", order.key, partial(self._give_up, order, now))
-            if not order.ended and any(part.is_given_up for part in order.parts):
+            if not order.ended and any(part.is_given_up for part in order.every_part):
                 self._start("withdraw", order.key, partial(self._submitter.withdraw, order))
         for order in self._submitter.due(now):
             if now < order.waits_until:
@@ -141,11 +141,11 @@ class Clerk:
 
     async def _give_up(self, order: Order, now: datetime) -> None:
         # After a restore, a job may be older than its order, and so lie behind the clerk's cursor.
-        waiting = (part for part in order.parts if part.status == "waiting" and not part.is_given_up)
+        waiting = (part for part in order.every_part if part.status == "waiting" and not part.is_given_up)
         jobs = [await self._ground.status(part.job) for part in waiting]
         await self._take_in(order.key, [job for job in jobs if job], now)
         await self._books.change(Order, order.key, partial(progress.without_unwanted, now=now))
-        for part in order.parts if order.status == "cancelling" else ():
+        for part in order.every_part if order.status == "cancelling" else ():
             if part.status in UNDER_WAY:
                 await self._ground.cancel(part.job, order.owner, order.cancelled_by)
 

@@ -23,7 +23,7 @@ async def open_periods(desk: Desk, key: str, now: datetime) -> None:
         new = await _moved_on(desk, opening, period, now)
         if not (cuts := await books.area(old)):
             raise Unavailable("this standing order has just ended; ask again")
-        order = progress.order_for_period(opening, cuts, now)
+        order = desk.ground.fleet.with_join(progress.order_for_period(opening, cuts, now))
         if books.get(Order, order.key):  # An edit at a site whose clock is behind has made it the next again.
             await books.swap((old, new))
         else:

@@ -7,12 +7,15 @@ from contextlib import suppress
 from datetime import datetime
 from functools import partial, reduce
 
+from msgspec.structs import replace
+
 from overfly.api.on_behalf import WINDOW, side_by_side
 from overfly.desk import progress
 from overfly.desk.desk import Desk
 from overfly.desk.rounds import Round
 from overfly.model.errors import Unavailable
 from overfly.model.jobs.job import ErrorBody, JobRecord
+from overfly.orders.joining import joining_job
 from overfly.orders.order import Order, Part
 from overfly.orders.parts import Cut
 from overfly.orders.recipes import job_over
@@ -62,12 +65,14 @@ class Submitter:
             for it in self._books.all(Order)
             if it.status == "under_way" and it.key not in self._rests_until
         )
-        due = [order for order in orders if any(map(order.wants, order.parts))]
+        due = [order for order in orders if any(map(order.wants, order.every_part))]
         return sorted(due, key=lambda order: order.waits_until)
 
     async def submit(self, order: Order) -> None:
         """Play one round of tries at the waiting parts."""
         cuts, notes, must_rest = await self._books.area(order), _Notes(self._desk, order.key), False
+        if cuts and (joined := order.joined):
+            cuts.append(Cut(tuple(tile for cut in cuts for tile in cut.tiles), joined.bbox, joined.area_km2))
         tries = Round(cuts)
 
         async def submit_part(part: tuple[int, Cut]) -> None:
@@ -104,7 +109,7 @@ class Submitter:
                     await notes.write(lambda order, now: progress.withdrawn(order, [part.job], now))
 
         # The tries that are in doubt may have taken all of the owner's window.
-        in_doubt = (part for part in order.parts if part.is_given_up)
+        in_doubt = (part for part in order.every_part if part.is_given_up)
         await side_by_side(in_doubt, withdraw_part, asyncio.Semaphore(WINDOW))
 
     def _with_job(self, record: JobRecord) -> _Event:
@@ -112,7 +117,7 @@ class Submitter:
 
     def _wanted(self, key: str, number: int) -> Part | None:
         order = self._books.get(Order, key)
-        return order.parts[number] if order and order.wants(order.parts[number]) else None
+        return order.every_part[number] if order and order.wants(order.every_part[number]) else None
 
     async def _submit_part(
         self, order: Order, number: int, cut: Cut, notes: _Notes
@@ -134,5 +139,7 @@ class Submitter:
         await notes.write(lambda order, now: progress.with_tries(order, [number], now))
         if (part := self._wanted(order.key, number)) is None:
             return None
+        if number == len(order.parts):
+            return await self._ground.submit(joining_job(replace(order, joined=part)), who, is_wanted)
         job = job_over(cut.tiles, order.recipe, progress.terms_of(order, part, now))
         return await self._ground.submit(job, who, is_wanted)

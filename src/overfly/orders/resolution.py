@@ -33,6 +33,14 @@ def resolutions_m(fleet: Fleet) -> dict[str, float]:
     return resolutions
 
 
+def joinable(fleet: Fleet, recipes: Iterable[str]) -> list[str]:
+    """Return the recipes whose products a mosaic at a station can join."""
+    has_processors = any(station.processors for station in fleet.stations)
+    return [
+        it for it in recipes if has_processors and fleet.ops[recipe_named(it).chain[-1]].yields != "layers"
+    ]
+
+
 def parts_mb(fleet: Fleet, recipes: Iterable[str]) -> dict[str, float]:
     """Return for each recipe the most that one part should capture, so that most satellites could take it."""
     room_mb = _SHARE_OF_STORE * median_high(fleet.plannable_storage_mb(it.name) for it in fleet.satellites)

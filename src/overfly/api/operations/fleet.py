@@ -21,7 +21,7 @@ from overfly.model.fleets.roster import without_leavers
 from overfly.model.operations.overview import Overview
 from overfly.orbits.doubts import doubts, out_of_orbit, out_of_reach
 from overfly.orbits.ephemeris import KNOT_S, Propagator
-from overfly.orders.resolution import parts_mb, resolutions_m
+from overfly.orders.resolution import joinable, parts_mb, resolutions_m
 
 INTERVAL_S = 600
 
@@ -63,6 +63,7 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
             "retired": retired if knows_the_time or not fleet.retired else None,
             "resolution_m": (usual_m := resolutions_m(fleet)),
             "part_mb": parts_mb(fleet, usual_m),
+            "joinable": joinable(fleet, usual_m),
         }
         lead = site.membership.lead
         here = {

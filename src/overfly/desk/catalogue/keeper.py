@@ -137,8 +137,12 @@ class CatalogueKeeper:
         return listing
 
     def _sketch(self, record: JobRecord, history: JobHistory | None) -> Item:
-        """Without a history, it is of anywhere and any time until its delivery, so that no search misses it."""
-        captures = [task for task in history.tasks if task.op == CAPTURE] if history else []
+        """Unless its history has all its captures, it is of anywhere and any time until its delivery.
+
+        So no search misses it.
+        """
+        is_known = history is not None and not history.job.product_steps
+        captures = [task for task in history.tasks if task.op == CAPTURE] if history and is_known else []
         times_s = [at_s for task in captures for at_s in (task.start_s, task.end_s)] or [
             0,
             record.ended_s or 0,
@@ -147,7 +151,9 @@ class CatalogueKeeper:
             f"{self._ground.fleet.date_of(pick(times_s)):%Y-%m-%dT%H:%M:%SZ}" for pick in (min, max)
         )
         geometry = (
-            footprint([step for step in history.job.steps if step.op == CAPTURE]) if history else _ANYWHERE
+            footprint([it for it in history.job.steps if it.op == CAPTURE])
+            if history and is_known
+            else _ANYWHERE
         )
         return {
             "type": "Feature",

@@ -59,6 +59,8 @@
 | [new bundles changed the clock](new-bundles-changed-the-clock.md) | after the old ones were lost, mission time stood still or jumped |
 | [swapped sites started empty](swapped-sites-started-empty.md) | each beside the other's folder, so that their products were called lost |
 | [one old folder undid a restore](one-old-folder-undid-a-restore.md) | its records won at all sites, and dropped tokens worked again |
+| [a lost copy waited for the job records](a-lost-copy-waited-for-the-records.md) | one erased disk took both a copy and the quorum |
+| [a new site had only one name](a-new-site-had-only-one-name.md) | it refused every start once that file was lost |
 | [a site disowned its new folder](a-site-disowned-its-new-folder.md) | a full disk took its empty database, but not its name |
 | [a refusal condemned live folders](refusal-condemned-live-folders.md) | if the bundles of a restored cluster were lost, each host said to move its folder aside |
 | [a copy that was set aside excused a late job](set-aside-excused-a-late-job.md) | the check still counted its node as a holder |

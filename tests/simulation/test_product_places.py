@@ -8,6 +8,7 @@ import pytest
 from overfly.ground.network.membership import Membership
 from overfly.ground.products.fetcher import Fetcher
 from overfly.ground.products.store import NO_ROOM, ProductStore
+from overfly.ground.products.sweep import SWEEP_S
 from overfly.ground.records.writer import FencedWriter
 from overfly.model.errors import InputError
 from overfly.model.future import Future
@@ -31,6 +32,35 @@ def test_three_copies_outlast_the_loss_of_two_disks_twice(tmp_path: Path) -> Non
         stage.run(1800)
     assert {stage.ask(site, "product", "a").code for site in stage.world.fleet.sites} == {200}
     stage.keeps_every_promise()
+
+
+def test_a_lost_copy_is_remade_though_its_loss_has_taken_the_quorum_too(tmp_path: Path) -> None:
+    """The third site was away at the delivery, and is back too late to catch up with the job records."""
+    stage, back_s = Stage(tmp_path, chain(), shape="dense"), 3 * 3600
+    stage.run(100)
+    away, erased = core(stage).membership.usual_sites("a")
+    stage.strike("reboot", away, for_s=back_s - stage.now_s)
+    stage.until("delivered")
+    stage.run(back_s - 1 - stage.now_s)
+    assert away not in holders(stage) and erased in holders(stage)
+    stage.strike("dropout", erased, for_s=3 * 3600)
+    stage.run(1800)
+    assert not stage.world.cluster.answers(away)
+    assert set(holders(stage)) >= set(stage.world.fleet.sites) - {erased}
+    stage.keeps_every_promise()
+
+
+def test_a_copy_that_came_after_its_product_had_expired_is_deleted(tmp_path: Path) -> None:
+    until_archived(stage := Stage(tmp_path, chain(), shape="dense"))
+    products = stage.world.machines[site := holders(stage)[0]].core.products
+    data = products.read("a", delivery := products.shelf.entry("a"))
+    remove(stage, "expired")
+    stage.run(1800)
+    products.shelf.put("a", delivery, 0, data)
+    products.shelf.keep("a", delivery)
+    assert holders(stage) == [site]
+    stage.run(SWEEP_S)
+    assert holders(stage) == []
 
 
 @pytest.mark.parametrize("shape", ["five-sites", "ground"])

@@ -14,6 +14,7 @@ from overfly.ground.network.calls import UNSURE
 from overfly.ground.previews.keeper import PreviewKeeper
 from overfly.ground.products.checked import CheckedSegments
 from overfly.ground.products.object_sweep import ObjectSweep
+from overfly.ground.products.prompter import Prompter
 from overfly.ground.products.scrubber import Scrubber
 from overfly.ground.products.surplus import Surplus
 from overfly.ground.products.sweep import Sweep
@@ -89,6 +90,7 @@ class SiteCore(StationCore):
         self.scrubber = Scrubber(
             host, self.membership, self.products, self.registry, checked, self._raise_alarm
         )
+        self._prompter = Prompter(host, fleet, self.membership, self.calls, self.products, self.archive)
         self._product_sweep = Sweep(host, self.products, self.archive)
         self._archiver = Archiver(
             self.host,
@@ -200,6 +202,7 @@ class SiteCore(StationCore):
         spawn(self._election.run())
         spawn(self._archiver.work())
         spawn(self.scrubber.work())
+        spawn(self._prompter.work())
         spawn(self._surplus.work())
         if self.uploader and self.products.uploads:
             self.uploader.start()

@@ -56,7 +56,11 @@ class Sweep:
         disk, shelf, pause_s = self._host.disk, self._products.shelf, REST_WALL_S * self._host.speed
         while keys := [key for key, _ in islice(disk.labels(PRODUCTS, after), _BATCH)]:
             for key in keys:
-                if (delivery := shelf.entry(key)) is not None:
+                if (delivery := shelf.entry(key)) is not None and self._products.is_removed(key, delivery):
+                    self._products.discard(
+                        key, delivery
+                    )  # It may have come after the reaper: see `prompter.py`.
+                elif delivery is not None:
                     for index in parts_of(delivery):
                         data = shelf.read(key, delivery, index)
                         pauses = (

@@ -24,4 +24,4 @@ Sites that lost the race for the first mark waited for their next look, and so i
 
 **Test.** `tests/simulation/test_tenancy.py`, and the tests of objects without an owner in `test_object_store.py`.
 
-**Cost.** Each site reads the mark every 5 s, in place of a probe every 20 s, and the fleet writes it once a minute. An exact image of a machine that runs while the original is stopped cannot be told from it.
+**Cost.** Each site reads the mark every 5 s, in place of a probe every 20 s, and the fleet writes it once a minute. An exact image of a machine that runs while the original is stopped could not be told from it, until [the tenure](an-image-passed-for-its-original.md).

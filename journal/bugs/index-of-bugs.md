@@ -61,6 +61,7 @@
 | [one old folder undid a restore](one-old-folder-undid-a-restore.md) | its records won at all sites, and dropped tokens worked again |
 | [a lost copy waited for the job records](a-lost-copy-waited-for-the-records.md) | one erased disk took both a copy and the quorum |
 | [a new site had only one name](a-new-site-had-only-one-name.md) | it refused every start once that file was lost |
+| [an image of a machine passed for its original](an-image-passed-for-its-original.md) | and new disks everywhere passed for a copy |
 | [a site disowned its new folder](a-site-disowned-its-new-folder.md) | a full disk took its empty database, but not its name |
 | [a refusal condemned live folders](refusal-condemned-live-folders.md) | if the bundles of a restored cluster were lost, each host said to move its folder aside |
 | [a copy that was set aside excused a late job](set-aside-excused-a-late-job.md) | the check still counted its node as a holder |

@@ -101,3 +101,32 @@ def test_new_hosts_one_after_another_and_an_accepted_loss_are_not_taken_for_a_co
     remove(stage, "deleted")
     play(RENEW_WALL_S, stage)
     assert stage.world.bucket.objects == {} and stage.all("store_failing") == []
+
+
+@pytest.mark.parametrize("is_store_down", [False, True])
+def test_all_disks_may_be_replaced_within_a_minute(tmp_path: Path, is_store_down: bool) -> None:
+    until_moved(stage := staged(tmp_path))
+    stage.world.bucket.is_down = is_store_down
+    for site in stage.world.fleet.sites:
+        stage.world.places[site] = f"new {site}"
+        stage.strike("dropout", site, for_s=10)
+        play(LOOK_WALL_S, stage)
+    stage.world.bucket.is_down = False
+    play(3 * RENEW_WALL_S, stage)
+    remove(stage, "deleted")
+    play(RENEW_WALL_S, stage)
+    assert stage.world.bucket.objects == {} and troubles(stage) == {None}
+
+
+def test_a_fleet_that_was_moved_is_safe_from_its_old_folders_however_long_those_have_run(
+    tmp_path: Path,
+) -> None:
+    old, moved, product = with_copy(tmp_path)
+    play(10 * RENEW_WALL_S, old)
+    start_again(moved, moved=5)
+    moved.world.bucket.marks.clear()
+    play(RENEW_WALL_S, moved)
+    assert troubles(moved) == {None}
+    remove(old, "deleted")
+    play(3 * RENEW_WALL_S, old)
+    assert is_stopped(old, "moved or copied") and answers(moved) == {product}

@@ -66,10 +66,11 @@ class SiteCore(StationCore):
         self._reaper = Reaper(host, self.archive, self.products.discard)
         self.products.is_removed = self._reaper.is_removed
         self.uploader: Uploader | None = None
+        self._tenancy: Tenancy | None = None
         if host.objects is not None:
             uploads = Uploads(host, host.objects, self._reaper.is_removed, self.products.note_loss)
-            self.products.uploads = uploads
-            self.uploader = Uploader(host, self.products, uploads, Tenancy(host, host.objects), self.registry)
+            self.products.uploads, self._tenancy = uploads, Tenancy(host, host.objects)
+            self.uploader = Uploader(host, self.products, uploads, self._tenancy, self.registry)
         self.expiry = ExpiryService(self._removals)
         self.service = JobService(
             host,
@@ -219,6 +220,8 @@ class SiteCore(StationCore):
             self.leader.term.resign()  # Only a later leader can have sent that.
         if isinstance(message, msg.Heartbeat):
             self._election.hear(message)
+            if self._tenancy and message.station in self.fleet.sites:
+                self._tenancy.hear(message.station, message.tenure)
         if isinstance(message, msg.Admit) and self.calls.is_repeat(message.caller, message.call_id):
             return
         if isinstance(message, msg.FetchSegment):
@@ -251,6 +254,7 @@ class SiteCore(StationCore):
             reach=self.membership.reach,
             is_placing=self.scrubber.is_placing,
             lacks_records=self._archiver.lacks_records,
+            tenure=self._tenancy.tenure if self._tenancy else "",
         )
         if self.leader is None:
             return replace(

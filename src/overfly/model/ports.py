@@ -339,7 +339,10 @@ class ObjectStore(Protocol):
 
     @property
     def place(self) -> str:
-        """A name for where this site's own data lies. A copy of that data has another."""
+        """A name for where this site's own data lies. No copy has it, even an image of the whole machine.
+
+        So it also changes when the machine restarts.
+        """
 
     def put(self, name: str, data: bytes) -> Future[None]: ...
 

@@ -76,6 +76,14 @@ def test_a_copy_of_a_folder_has_another_place_even_under_the_same_name(tmp_path:
     assert len({place, place_of(data), place_of(aside)}) == 3
 
 
+def test_an_image_of_a_machine_has_another_place(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """All that is on its disks is the same, and only its boot differs."""
+    place = place_of(tmp_path)
+    (boot := tmp_path / "boot_id").write_text("another")
+    monkeypatch.setattr(object_store, "_BOOT_ID", boot)
+    assert place != place_of(tmp_path) == place_of(tmp_path)
+
+
 def test_a_read_from_a_silent_server_has_its_own_timeout(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

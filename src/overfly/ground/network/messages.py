@@ -135,6 +135,8 @@ class Heartbeat(codec.Message, frozen=True):
     unbacked: Unbacked | None = None
     previewed_s: float = -math.inf
     """When the leader last took a preview to keep, which it mostly did before it led."""
+    tenure: str = ""
+    """The sender's right to delete from the object store, if it has one: see `products/tenancy.py`."""
 
 
 class Versions(codec.Message, frozen=True):

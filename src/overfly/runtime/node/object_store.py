@@ -12,6 +12,7 @@ import configparser
 import hashlib
 import os
 import re
+import secrets
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from datetime import timedelta
@@ -32,21 +33,28 @@ if TYPE_CHECKING:
     from obstore.store import S3Credential
 
 T = TypeVar("T")
+_BOOT_ID = "/proc/sys/kernel/random/boot_id"
 _CODE = re.compile(r"<Code>([A-Za-z][\w.]{0,63})</Code>", re.ASCII)
 _STATUS = re.compile(r"status code: (\d{3})\b")
 
 
 def place_of(folder: Path) -> str:
-    """Return a name for a site's folder that changes if it is copied, moved, or mounted on another machine.
+    """Return a name for a site's folder that no copy of it has, and that lasts until the machine restarts.
 
-    It leaves out the host's name, since a container gets a new one whenever it is made again.
+    An image of a machine has its id, paths and inodes, but not the number that the kernel draws at each boot. A volume
+    that takes the place of another may get its device number, but not its sequence number.
     """
-    machine = b""
+    found = folder.stat()
+    device = f"/sys/dev/block/{os.major(found.st_dev)}:{os.minor(found.st_dev)}"
+    boot, *volume = (_stated_in(it) for it in (_BOOT_ID, f"{device}/diskseq", f"{device}/../diskseq"))
+    named = boot or secrets.token_bytes(), volume, found.st_dev, found.st_ino, folder.resolve().parts
+    return hashlib.sha256(repr(named).encode()).hexdigest()[:16]
+
+
+def _stated_in(path: str) -> bytes:
     with suppress(OSError):
-        machine = Path("/etc/machine-id").read_bytes()
-    return hashlib.sha256(repr((machine, folder.resolve().parts, folder.stat().st_ino)).encode()).hexdigest()[
-        :16
-    ]
+        return Path(path).read_bytes()
+    return b""
 
 
 class S3ObjectStore:

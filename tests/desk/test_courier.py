@@ -96,3 +96,12 @@ async def test_a_receiver_that_is_gone_or_rests_is_called_once_it_is_put_again(t
     await edit_webhook(world, "job", "order")
     await world.play(HOUR_S)
     assert len(world.posts) == 2 and world.books.all(Webhook)[0].trouble is None
+
+
+@played
+async def test_a_rest_outlasts_the_site_that_was_asked_for_it() -> None:
+    world = await world_with_news([Trouble("it rests", 86_400)])
+    for site in "abc":
+        world.restart(site)
+    await world.play(6 * HOUR_S)
+    assert not world.posts

@@ -9,6 +9,7 @@ As Standard Webhooks asks, a receiver's `Retry-After` is kept to, and one that a
 
 import asyncio
 import math
+import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
@@ -114,10 +115,16 @@ def _comes_first(news: Entry, when: datetime, untold: Sequence[Change]) -> bool:
     )
 
 
+def _rounds_in(rest_wall_s: float) -> int:
+    """The next round may begin at once, so it does not count as rest."""
+    return math.ceil(min(rest_wall_s, _LONGEST_REST_WALL_S) / SILENT_WALL_S) + 1 if rest_wall_s > 0 else 0
+
+
 class Courier:
     def __init__(self, desk: Desk, hook: Webhook, send: Post) -> None:
         self._desk, self._books, self._hook, self._post = desk, desk.books, hook, send
-        self._cursor = self._rested_rounds = self._rounds_to_rest = self._rounds_asked = 0
+        self._cursor = self._rested_rounds = self._rounds_to_rest = 0
+        self._rounds_asked = _rounds_in(hook.rests_until_unix_s - time.time())
 
     async def round(self) -> None:
         """Deliver all that is due. After a failure, raise `Unavailable`, and rest for ever more rounds."""
@@ -189,14 +196,12 @@ class Courier:
             trouble = await self._post(called, its_id + self._hook.salt, body)
         reason, rest_wall_s, is_gone = trouble or (None, 0, False)
         rounds = min(2 * self._rounds_to_rest + 1, _MOST_RESTED_ROUNDS) if trouble else 0
-        # The next round may begin at once, so it does not count as rest.
-        asked = math.ceil(rest_wall_s / SILENT_WALL_S) + 1 if rest_wall_s else 0
-        self._rested_rounds, self._rounds_to_rest, self._rounds_asked = 0, rounds, asked
+        self._rested_rounds, self._rounds_to_rest, self._rounds_asked = 0, rounds, _rounds_in(rest_wall_s)
+        until_s = time.time() + rest_wall_s if rest_wall_s else 0.0
         # What one receiver has answered says nothing of another that has been put in its place meanwhile.
-        while (hook := self._latest()).url == called.url and (hook.trouble, hook.is_gone) != (
-            reason,
-            is_gone,
+        while (hook := self._latest()).url == called.url and hook != (
+            noted := replace(hook, trouble=reason, is_gone=is_gone, rests_until_unix_s=until_s)
         ):
-            await self._books.swap((hook, replace(hook, trouble=reason, is_gone=is_gone)))
+            await self._books.swap((hook, noted))
         if trouble:
             raise Unavailable(reason)

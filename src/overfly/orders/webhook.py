@@ -29,6 +29,8 @@ class Webhook(Extensible, frozen=True):
     """What sets the ids of its messages apart from those of any other webhook, as of another fleet."""
     is_gone: bool = False
     """Whether its receiver has answered 410. It is not called until it is put again."""
+    rests_until_unix_s: float = 0.0
+    """Until when its receiver has asked not to be called, with `Retry-After`."""
 
     @property
     def key(self) -> str:

@@ -64,7 +64,8 @@ def webhook_routes(desk: Desk) -> APIRouter:
                     f"url: webhooks may not go there; ask an operator for `overfly webhook allow {origin}`"
                 )
             if old := books.get(Webhook, new.key):
-                new = replace(old, url=asked.url, about=asked.about, by=new.by, trouble=None, is_gone=False)
+                new = replace(old, url=asked.url, about=asked.about, by=new.by)
+                new = replace(new, trouble=None, is_gone=False, rests_until_unix_s=0.0)
             elif sum(hook.owner == owner for hook in books.all(Webhook)) >= MAX_WEBHOOKS:
                 raise Refused(f"you may have {MAX_WEBHOOKS} webhooks; remove one")
             from_now = {cursor_key(new): codec.encode((await desk.ground.changes(None)).cursor)}

@@ -142,13 +142,14 @@ def test_no_cluster_is_made_that_would_wait_for_its_epoch(tmp_path: Path, more: 
 
 
 @pytest.mark.parametrize("is_edited", [True, False])
-def test_an_update_names_the_joined_nodes_that_an_edit_of_its_own_file_drops(
-    tmp_path: Path, is_edited: bool
-) -> None:
+def test_an_update_drops_a_joined_node_only_if_it_is_given_up(tmp_path: Path, is_edited: bool) -> None:
     folder = found(tmp_path, "a").folder
     credentials.add_host(folder, Host("new", "127.0.0.9"), write_fleet(tmp_path / "new.toml", "ab"))
     if is_edited:
         own = folder / "fleet.toml"
         own.write_text(own.read_text().replace("down_mbps = 400", "down_mbps = 300"))
     said = overfly("cluster", "update", folder)
-    assert said.exit_code == 0 and ("fleet.toml leaves out b." in said.stderr) == is_edited
+    assert bool(said.exit_code) == ("fleet.toml: leaves out b, which joined" in said.stderr) == is_edited
+    assert "down_mbps = 300" not in (folder / "hosts/h0/fleet.toml").read_text()
+    assert "'a' is not leaving" in overfly("cluster", "update", folder, "--give-up", "a").stderr
+    assert overfly("cluster", "update", folder, "--give-up", "b").exit_code == 0

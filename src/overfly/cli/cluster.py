@@ -103,22 +103,18 @@ def update(
         Path | None,
         typer.Option(help="The whole fleet from the next start on, for a change that takes a stop."),
     ] = None,
+    give_up: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="NODE", help="A node that has joined, and that the fleet file is meant to leave out."
+        ),
+    ] = None,
     as_json: AsJson = False,
 ) -> None:
     """Issue every bundle again, with new keys, after a change to the fleet or the cluster file."""
     from overfly.runtime.cluster import credentials
-    from overfly.runtime.cluster.file import read_cluster
 
-    before = read_cluster(folder / credentials.CLUSTER)
-    _announce(bundle := credentials.update(folder, fleet, lambda: _require_idle(folder)), as_json)
-    left_out = [node for node in before.places if node not in bundle.fleet.index]
-    if left_out and bundle.cluster.fleet_stated != before.fleet_stated:
-        print(
-            f"overfly: {fleet or folder / credentials.FLEET} leaves out {', '.join(left_out)}. If it changes the "
-            "fleet, they are gone once the hosts start on it. To keep them, update again with a copy of the file that "
-            "added them.",
-            file=sys.stderr,
-        )
+    _announce(credentials.update(folder, fleet, lambda: _require_idle(folder), give_up or ()), as_json)
     if not as_json:
         print(f"Only if this cluster has never run, first delete {folder / credentials.HOSTS}/*/*.started.")
 

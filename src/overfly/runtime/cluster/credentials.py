@@ -24,7 +24,7 @@ import secrets
 import shutil
 import tempfile
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import partial
@@ -189,13 +189,18 @@ def create(folder: Path, fleet_path: Path, cluster: Cluster) -> HostBundle:
 
 
 def update(
-    folder: Path, fleet_path: Path | None, require_idle: Callable[[], None] = lambda: None
+    folder: Path,
+    fleet_path: Path | None,
+    require_idle: Callable[[], None] = lambda: None,
+    give_up: Collection[str] = (),
 ) -> HostBundle:
     """Reissue all host bundles in `folder` from its cluster file, and from the new fleet file, if one is given.
 
     The world and the first token may change only while no job is under way. So `require_idle` is called before such a
     change, and may raise. It can learn nothing of a cluster that is stopped, so the earlier bundles are kept, with
     which jobs can end.
+
+    A file that changes the world must have each node that has joined, unless that is named in `give_up`.
 
     The bundles note that the operator has stated their fleet file: see `ground/fleet/file_record.py`.
     """
@@ -222,12 +227,22 @@ def update(
         joined = {node for one in (folder, *issued) for node in read_cluster(one / CLUSTER).places}
         given = note_joined(folder, load_fleet(issued[0] / FLEET), joined)
         numbering = given.after(fleet, fleet_path) if given else None
+    left_out = cluster.places.keys() - fleet.index.keys()
     if basis_of(fleet) != basis_of(old):  # The fleet begins again at its first version.
         hosts = (Host(one.name, one.address, one.first_port, one.nodes) for one in cluster.joined)
         cluster = replace(cluster, hosts=(*cluster.hosts, *hosts), joined=())
     cluster = replace(cluster, hosts=place_again(fleet, cluster.hosts, old), id=bundle.id)
     token = bundle.token
     is_other_world = difference(upgraded_world(world, new := _world(fleet, cluster)) | clock, new)
+    for node in sorted(set(give_up) - left_out):
+        raise InputError(
+            f"--give-up: {node!r} is not leaving; name only joined nodes that the fleet file leaves out"
+        )
+    if is_other_world and (forgotten := sorted(left_out.difference(give_up))):
+        raise InputError(
+            f"{fleet_path}: leaves out {', '.join(forgotten)}, which joined the fleet after its start; edit a copy of "
+            "the file that added them, or name each as --give-up"
+        )
     if is_named or is_other_world:
         stated_s = max(time.time(), cluster.stated_s + 1)
         cluster = replace(cluster, fleet_stated=datetime.fromtimestamp(stated_s, UTC))

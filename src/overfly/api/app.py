@@ -49,7 +49,7 @@ def make_front(
     archived: Callable[[str], JobRecord | None],
     tokens: Tokens,
     reject: Rejections,
-    tell_witness: Callable[[], Awaitable[None]] | None = None,
+    tell_witness: Callable[[bytes], Awaitable[None]] | None = None,
     now: Callable[[], float] = time.monotonic,
     *,
     run: str = "",

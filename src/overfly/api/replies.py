@@ -23,6 +23,8 @@ BODY_BYTES = 1024 * 1024
 """The largest body. A job of a thousand steps takes a tenth of this."""
 MAX_NESTING = 32
 PART_BYTES = 1 << 16
+MARK = "overfly-mark"
+"""The header in which a site gives its API process an `Answer.mark`. No client sees it."""
 
 _DOTS = {"\x7f.": ".", "\x7f..": ".."}
 """Browsers tidy the path segments "." and ".." away, even if escaped. So they may follow a DEL, which no key has."""
@@ -108,7 +110,7 @@ def respond(answer: Answer | msgspec.Struct) -> Response:
     if answer.body is not None:
         return Response(answer.body, answer.code, media_type=product_type(answer.body))
     if answer.code < 300:
-        return as_json(answer.code, answer.record)
+        return as_json(answer.code, answer.record, {MARK: answer.mark.hex()} if answer.mark else None)
     complaint = ErrorBody(
         answer.reason or "",
         status=answer.record.status if answer.record else None,

@@ -26,7 +26,7 @@ _Result = TypeVar("_Result")
 
 class Leader:
     def __init__(self, site: SiteParts, term: int) -> None:
-        self._tell, self._registry = site.tell, site.registry
+        self._tell, self._registry, self._host = site.tell, site.registry, site.host
         self.pass_on: Callable[[msg.Message], bool] = lambda _: False
         """Gives a request to the next term, and returns whether that will answer it."""
         self._turned_away = TurnedAway()
@@ -129,6 +129,8 @@ class Leader:
             pass
         except Deposed:
             self.term.resign()
+        if isinstance(request, msg.Admit | msg.Cancel) and answer.code < 300:
+            answer = replace(answer, mark=self._host.witness.sealed)
         if not (answer.code == 503 and self._may_pass_on(request) and self.pass_on(request)):
             self._tell(request.caller, msg.Reply(request.call_id, answer))
 

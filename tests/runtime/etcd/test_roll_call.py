@@ -7,13 +7,14 @@ from collections.abc import Awaitable, Callable
 import pytest
 
 from overfly.aio.rpc import Channel
+from overfly.model.round_trip import RoundTrip
 from overfly.runtime.etcd import roll_call as module
 from overfly.runtime.etcd.roll_call import Applied, AskApplied, RollCall
 
 Sites = dict[str, Channel[AskApplied]]
 
 
-def play(scenario: Callable[[RollCall, Sites], Awaitable[None]]) -> None:
+def play(scenario: Callable[[RollCall, Sites], Awaitable[None]], *trips_s: float) -> None:
     async def main() -> None:
         sites, connected = Sites(), asyncio.Event()
 
@@ -24,7 +25,9 @@ def play(scenario: Callable[[RollCall, Sites], Awaitable[None]]) -> None:
                 connected.set()
             return channel
 
-        roll_call = RollCall("bc", call)
+        roll_call = RollCall(others := {site: RoundTrip() for site in "bc"}, call)
+        for trip, trip_s in zip(others.values(), trips_s, strict=False):
+            trip.note(trip_s)
         assert await roll_call.highest(7) is None
         running = asyncio.create_task(roll_call.run(lambda: True))
         await connected.wait()
@@ -82,3 +85,27 @@ def test_one_missing_answer_spoils_a_call_and_no_later_call_takes_what_is_left_o
         assert await second is None and await roll_call.highest(7) is None
 
     play(scenario)
+
+
+def test_a_far_site_has_its_round_trip_to_answer_in(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(module, "SAMPLE_WALL_S", 0)
+    monkeypatch.setattr("overfly.model.round_trip.SILENT_WALL_S", 60)
+
+    async def scenario(roll_call: RollCall, sites: Sites) -> None:
+        call = await begin(roll_call, sites)
+        await asyncio.sleep(0.15)
+        for channel in sites.values():
+            channel.send(Applied(7, 2))
+        assert await call == 2
+
+    play(scenario, 0, 60)
+
+
+def test_etcds_leader_reads_through_the_log_if_a_majority_is_nearer_than_the_farthest_site() -> None:
+    async def scenario(roll_call: RollCall, sites: Sites) -> None:
+        roll_call.leads = True
+        assert await roll_call.highest(7) is None
+        roll_call.leads = False
+        (await begin(roll_call, sites)).cancel()
+
+    play(scenario, 0.1, 0.2)

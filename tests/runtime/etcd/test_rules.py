@@ -211,3 +211,10 @@ def test_sites_that_have_all_just_started_wait_for_a_witness_or_an_operator() ->
     assert rules.next_move("c", alone | {"a": replace(alone["a"], unwitnessed=False)}, 3) == "recover"
     consent = replace(alone["a"], accepted=rules.labels_of(alone))
     assert rules.next_move("c", alone | {"a": consent}, 3) == "recover"
+
+
+def test_etcds_lead_stays_where_it_is_while_a_site_joins() -> None:
+    follower = MemberStatus(Phase.VOTING, "a-1", quorate=True)
+    sites = {"a": follower, "b": replace(follower, label="b-1", leads=True)}
+    assert rules.may_take_lead_from("a", sites) == "b" and rules.may_take_lead_from("b", sites) is None
+    assert rules.may_take_lead_from("a", sites | {"c": MemberStatus(Phase.JOINING, "c-2")}) is None

@@ -17,7 +17,7 @@ from overfly.model.messaging.messages import (
 )
 from overfly.runtime.etcd import rules
 from overfly.runtime.etcd.lineage import MAX_ENDS, Lineage, Mark
-from overfly.runtime.etcd.witnesses import SatelliteWitness, Witness, Witnesses, _Swap
+from overfly.runtime.etcd.witnesses import SatelliteWitness, Witness, Witnesses, _Held, _Swap
 from tests.runtime.etcd.test_rules import NEW, idle
 
 
@@ -202,3 +202,32 @@ def test_marks_under_a_replaced_key_keep_sites_waiting_if_any_station_has_a_late
 ) -> None:
     site = site_that_has_heard_old_marks(tmp_path, revisions)
     assert (site.have_vouched, site.marks) == (may_start, {7: Mark(7, 60)})
+
+
+def test_a_new_mark_sets_out_while_the_answer_to_the_last_is_on_its_way(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    for name in ("BEAT_WALL_S", "CALL_WALL_S"):
+        monkeypatch.setattr(f"overfly.runtime.etcd.witnesses.{name}", 3600)
+
+    async def scenario() -> None:
+        ours, theirs = [await asyncio.open_connection(sock=end) for end in socket.socketpair()]
+        station, marks = Channel[_Swap](theirs, _Swap), [Mark(7, 1)]
+        witnesses = Witnesses(b"key", ["s"], ["s"], lambda _: asyncio.sleep(0, ours))
+        running = asyncio.create_task(witnesses.run(lambda: marks[-1]))
+        station.send(_Held((await station.receive()).new, ()))
+        while not witnesses.are_in_touch:
+            await asyncio.sleep(0.01)
+        waits, swaps = [], []
+        for revision in (2, 3):
+            marks.append(Mark(7, revision))
+            waits.append(asyncio.create_task(witnesses.leave(marks[-1])))
+            swaps.append(await station.receive())
+        for number, swap in enumerate(swaps):
+            assert not any(wait.done() for wait in waits[number:])
+            station.send(_Held(swap.new, ()))
+            await waits[number]
+        running.cancel()
+        station.close()
+
+    asyncio.run(asyncio.wait_for(scenario(), 60))

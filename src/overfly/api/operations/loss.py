@@ -7,14 +7,14 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 from fastapi import APIRouter, Request, Response
-from starlette.datastructures import Headers
+from starlette.datastructures import Headers, MutableHeaders
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from overfly.aio.bridge import awaited
 from overfly.api.guards.access import OPERATORS_ONLY, holder_of
 from overfly.api.guards.preconditions import sign_of_proxy
 from overfly.api.guards.waiting import IS_WAITING, waiting_for
-from overfly.api.replies import as_json, respond, respond_with_json
+from overfly.api.replies import MARK, as_json, respond, respond_with_json
 from overfly.ground.network.calls import UNSURE
 from overfly.ground.service.operators import OperatorService
 from overfly.model.calls.confirming import HEADER
@@ -56,13 +56,16 @@ def naming_awaited(front: ASGIApp, awaited_sites: Callable[[], list[str]]) -> AS
     return route
 
 
-def witnessed(front: ASGIApp, tell_witness: Callable[[], Awaitable[None]]) -> ASGIApp:
+def witnessed(front: ASGIApp, tell_witness: Callable[[bytes], Awaitable[None]]) -> ASGIApp:
     """Wrap `front` so that a client hears of a change only after a witness has, which could show that it was lost."""
 
     async def route(scope: Scope, receive: Receive, send: Send) -> None:
         async def send_once_told(message: Message) -> None:
             if message["type"] == "http.response.start" and 200 <= message["status"] < 300:
-                await tell_witness()
+                headers = MutableHeaders(scope=message)
+                sealed = bytes.fromhex(headers.get(MARK, ""))
+                del headers[MARK]
+                await tell_witness(sealed)
             await send(message)
 
         await front(scope, receive, send if scope["method"] in ("GET", "HEAD") else send_once_told)

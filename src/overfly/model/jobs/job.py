@@ -289,3 +289,5 @@ class Answer(Extensible, frozen=True):
     """Whether a job was refused admission, which leaves its key free."""
     may_pass: bool = False
     grant: Grant | None = None
+    mark: bytes = b""
+    """With a leader's answer to a change: the sealed mark of records that have it (`runtime/etcd/witnesses.py`)."""

@@ -28,13 +28,13 @@ _OPTIONS = (
 )
 # With this metadata, an etcd that has no leader refuses a call at once, before proposing anything to Raft.
 _NEEDS_LEADER = (("hasleader", "true"),)
-_NO_LEADER = "etcdserver: no leader"
+_NO_LEADER = "etcdserver: no leader", "raft proposal dropped"
 
 _Answer = TypeVar("_Answer")
 
 
 class Leaderless(Unavailable):
-    """etcd refused the call without acting on it, because it has no leader."""
+    """etcd refused the call without acting on it, because it has no leader, or is handing over the lead."""
 
 
 class Client:
@@ -166,7 +166,7 @@ def _translated() -> Iterator[None]:
     try:
         yield
     except grpc.aio.AioRpcError as error:
-        kind = Leaderless if error.details() == _NO_LEADER else Unavailable
+        kind = Leaderless if error.details() in _NO_LEADER else Unavailable
         raise kind(error.details()) from None
     except (grpc.aio.UsageError, asyncio.InvalidStateError):
         raise Unavailable("this site's etcd has stopped") from None

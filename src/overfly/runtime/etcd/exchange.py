@@ -23,6 +23,7 @@ from overfly.aio.waiting import in_time
 from overfly.model.errors import Unavailable
 from overfly.model.events.event import Log
 from overfly.model.events.sites import NarrowPath
+from overfly.model.round_trip import RoundTrip
 from overfly.model.timeouts import CALL_WALL_S, ROUND_WALL_S, SAMPLE_WALL_S, SILENT_WALL_S, STUCK_WALL_S
 from overfly.runtime.etcd.address import MemberAddress
 from overfly.runtime.etcd.roll_call import Applied, AskApplied, RollCall
@@ -53,8 +54,18 @@ class _AskRecords(Message, frozen=True):
     """Whether to send, in place of the records, what else the site knows about jobs: see `member.AfterLoss`."""
 
 
-_Request = _AskStatus | _AskRecords | AskApplied | bytes
+class AskLead(Message, frozen=True):
+    """Asks the site of etcd's leader to hand over to the member `label`. The answer is whether it has."""
+
+    label: str
+
+
+_Request = _AskStatus | _AskRecords | AskApplied | AskLead | bytes
 """Bytes are a probe, and are sent back as they came."""
+
+
+async def _keep_lead(_: str) -> bool:
+    return False
 
 
 class StatusExchange:
@@ -68,13 +79,15 @@ class StatusExchange:
         identity: Identity,
         log: Log,
         applied: Callable[[], Applied | None] = lambda: None,
+        give_lead: Callable[[str], Awaitable[bool]] = _keep_lead,
     ) -> None:
-        self._identity, self._log, self._applied = identity, log, applied
+        self._identity, self._log, self._applied, self._give_lead = identity, log, applied, give_lead
         self.statuses: dict[str, MemberStatus] = {}
         """The latest status of each other site that answers."""
         self._me, self._answer, self._share, self._cut = me, answer, share, cut
         self._others = {other.name: other for other in others}
-        self.roll_call = RollCall(self._others, lambda site: self._call(site, Applied))
+        self.round_trips = {other.name: RoundTrip() for other in others}
+        self.roll_call = RollCall(self.round_trips, lambda site: self.call(site, Applied))
         self._turns = {other.name: asyncio.Lock() for other in others}
         self._channels: dict[str, Channel[Any]] = {}
         self._probed_s: dict[str, float] = {}
@@ -103,7 +116,7 @@ class StatusExchange:
         The transfer has its own connection, so that it does not delay status requests.
         """
         parts = []
-        with suppress(OSError, msgspec.DecodeError), closing(await self._call(site, bytes | bool)) as channel:
+        with suppress(OSError, msgspec.DecodeError), closing(await self.call(site, bytes | bool)) as channel:
             channel.send(_AskRecords(remains))
             while (part := await in_time(channel.receive(), STUCK_WALL_S)) and not self._cut(site):
                 if isinstance(part, bytes):
@@ -112,7 +125,7 @@ class StatusExchange:
                 return b"".join(parts)
         raise Unavailable(f"{site} did not send the records")
 
-    async def _call(self, site: str, receives: object) -> Channel[Any]:
+    async def call(self, site: str, receives: object) -> Channel[Any]:
         address = self._others[site].host, self._others[site].status_port
         return Channel(await self._identity.call(_SERVICE, site, address), receives, _LIMIT_BYTES)
 
@@ -148,12 +161,13 @@ class StatusExchange:
             return None
         if site not in self._channels:
             self._channels[site], self._probed_s[site] = (
-                await self._call(site, MemberStatus | bytes),
+                await self.call(site, MemberStatus | bytes),
                 -math.inf,
             )
-        channel = self._channels[site]
+        channel, asked_s = self._channels[site], time.monotonic()
         channel.send(_AskStatus(generation))
-        status = await channel.receive()
+        if status := await channel.receive():
+            self.round_trips[site].note(time.monotonic() - asked_s)
         if status and time.monotonic() > self._probed_s[site] + SILENT_WALL_S:
             if self._probes_lost[site] == _PROBES_LOST_TO_TELL:
                 self._log(NarrowPath(site, reason="only small packets get through; check the path's MTU"))
@@ -175,6 +189,9 @@ class StatusExchange:
                     if (applied := self._applied()) is None:
                         return
                     await channel.send_and_drain(applied)
+                    continue
+                if isinstance(request, AskLead):
+                    await channel.send_and_drain(await self._give_lead(request.label))
                     continue
                 if isinstance(request, bytes):
                     await channel.send_and_drain(request)

@@ -52,6 +52,7 @@ from overfly.runtime.etcd.copies import Copies
 from overfly.runtime.etcd.exchange import StatusExchange
 from overfly.runtime.etcd.incarnation import BadSnapshot, Incarnation
 from overfly.runtime.etcd.labels import founder_label, fresh_label
+from overfly.runtime.etcd.leadership import seek_lead
 from overfly.runtime.etcd.lineage import Lineage, Mark
 from overfly.runtime.etcd.links import guard_peers, keep_links, make_socket_folder, watch_sockets
 from overfly.runtime.etcd.loss_reports import describe_loss
@@ -62,7 +63,7 @@ from overfly.runtime.etcd.replica import Replica
 from overfly.runtime.etcd.roll_call import Applied
 from overfly.runtime.etcd.rules import MemberEntry, MemberStatus, Phase, Position, Statuses
 from overfly.runtime.etcd.scrubber import in_thread
-from overfly.runtime.etcd.state import Progress, Snapshot
+from overfly.runtime.etcd.state import Progress, Snapshot, State
 from overfly.runtime.etcd.witnesses import Witnesses
 from overfly.security.identity import Identity
 
@@ -87,7 +88,7 @@ They are limited because a transfer fails the writes in progress, and may not so
 REFUSE_AFTER_S = 2 * RECORDS_WALL_S
 """After this long without a quorum, calls fail at once instead of waiting for an election."""
 WITNESS_WAIT_S = 2 * BEAT_WALL_S
-"""The longest that the answer to a change waits for a witness, since ground control must work without any."""
+"""The longest that the answer to a change waits for a witness, beyond the round trips. There may be none."""
 REFUSAL_WAIT_S = 8.0
 """The longest that an operator who accepts a loss waits to hear of a refusal. A later one is only logged."""
 
@@ -134,7 +135,10 @@ class Member:
         cut: Callable[[str, str], bool] = lambda a, b: False,
         after_loss: AfterLoss = _AS_THEY_ARE,
         owner: Owner | None = None,
+        is_writer: Callable[[State], bool] = lambda _: False,
     ) -> None:
+        """`is_writer` tells from the records whether this is the site that makes most commits."""
+        self._is_writer = is_writer
         self.replica: Replica | None = None
         """The job records in memory, while this site may serve reads and writes of them. Otherwise None."""
         self._me = next(member for member in members if member.name == name)
@@ -152,7 +156,15 @@ class Member:
         self._copies = Copies(folder.absolute(), self._alarm, owner)
         self._founding = founding and not self._copies.labels()
         self._exchange = StatusExchange(
-            self._me, self._others, self._answer, self._share, self._cut, identity, log, self._applied
+            self._me,
+            self._others,
+            self._answer,
+            self._share,
+            self._cut,
+            identity,
+            log,
+            self._applied,
+            self._give_lead,
         )
         self._status = MemberStatus(Phase.VOTING, founder_label(name))
         if not self._founding:
@@ -160,6 +172,8 @@ class Member:
         self._incarnation: Incarnation | None = None
         self._etcd: EtcdProcess | None = None
         self._doubtful_for_s, self._may_hand_over_s = DOUBTFUL_FOR_S, 0.0
+        self._leading = asyncio.Lock()
+        """It is held while this site changes the membership, or hands over the lead."""
         self._tries: Counter[str] = Counter()
         """How often this site has added a learner for each other one, since it last promoted one."""
         self._sockets = make_socket_folder()
@@ -172,7 +186,8 @@ class Member:
         links = keep_links(self._sockets, self._others, self._exchange.statuses, self._cut, self._identity)
         guard = guard_peers(self._sockets, self._me, self._others, self._identity, self._takes_snapshot)
         paths = self._paths.run(self._exchange.statuses)
-        works = self._exchange.run(), paths, links, guard, self._live(), watch_sockets(self._sockets)
+        lead = seek_lead(self._me.name, self._exchange, lambda: self._statuses, self._if_writer)
+        works = self._exchange.run(), paths, links, guard, lead, self._live(), watch_sockets(self._sockets)
         self._tasks = [asyncio.create_task(work) for work in works]
         if self._witnesses is not None:
             self._witnesses.has = self._has
@@ -291,12 +306,33 @@ class Member:
         replica, witnesses = self.replica, self._witnesses
         return witnesses.seal(replica.state.progress.mark) if replica and witnesses else b""
 
-    async def tell_witness(self) -> None:
-        """Return once a plain station knows of every commit so far, or that has turned out to take too long."""
-        if (replica := self.replica) and self._witnesses and self._witnesses.are_in_touch:
-            with suppress(TimeoutError, Unavailable):
-                async with asyncio.timeout(WITNESS_WAIT_S):
-                    await self._witnesses.leave((await replica.current(SILENT_WALL_S)).progress.mark)
+    async def tell_witness(self, sealed: bytes = b"") -> None:
+        """Return once a plain station knows of a change, or that has turned out to take too long.
+
+        `sealed` is the mark that came with the change's commit. Without it, a read must find how far the records are.
+        """
+        if not ((replica := self.replica) and (witnesses := self._witnesses) and witnesses.are_in_touch):
+            return
+        # A read through the log goes to etcd's leader, and from there to a majority.
+        trips_s = 2 * self._exchange.roll_call.takes_wall_s + witnesses.round_trip_wall_s
+        with suppress(TimeoutError, Unavailable):
+            async with asyncio.timeout(WITNESS_WAIT_S + trips_s):
+                if mark := witnesses.hear(sealed):
+                    await replica.reach(mark)
+                await witnesses.leave(mark or (await replica.current(SILENT_WALL_S + trips_s)).progress.mark)
+
+    def _if_writer(self) -> Incarnation | None:
+        return self._incarnation if self.replica and self._is_writer(self.replica.state) else None
+
+    async def _give_lead(self, label: str) -> bool:
+        """Hand over to the member `label`, if this site's member leads. Raises `Unavailable` if that fails."""
+        async with self._leading:
+            heir = next((one for one in self._status.members if one.label == label and not one.learner), None)
+            if not (heir and self._incarnation and self._status.leads):
+                return False
+            self._log(EtcdHandingOver())
+            await self._incarnation.client.move_leader(heir)
+            return True
 
     def _reached(self) -> Mark | None:
         self._weigh_marks()
@@ -555,14 +591,16 @@ class Member:
         members = await client.known_members()
         first = not self._status.members
         self._status = replace(
-            self._status, phase=Phase.VOTING, quorate=True, members=members, bad_snapshot=False
+            self._status, phase=Phase.VOTING, quorate=True, members=members, bad_snapshot=False, leads=leads
         )
+        self._exchange.roll_call.leads = leads
         if first:
             await in_thread(lambda: self._copies.keep_only(self._status.label))
         if leads:
             # A change can fail, say if a learner has fallen behind again. The next check retries it.
             with suppress(Unavailable):
-                await self._mend(client, members)
+                async with self._leading:
+                    await self._mend(client, members)
                 await incarnation.compact([member.label for member in self._status.members if member.learner])
 
     async def _mend(self, client: Client, members: tuple[MemberEntry, ...]) -> None:
@@ -574,7 +612,8 @@ class Member:
             # Refresh the site's status and then the membership, and go on only if they still call for the same change.
             await self._exchange.ask({change.member.site} & self._exchange.statuses.keys())
             if (
-                await client.members() != members
+                not (await client.role())[1]
+                or await client.members() != members
                 or rules.next_change(members, self._statuses, len(self._sites), self._tries) != change
             ):
                 return

@@ -19,6 +19,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.timeouts import REST_WALL_S, SAMPLE_WALL_S, STUCK_WALL_S
 from overfly.runtime.etcd.checksums import Damaged, checksum_of
 from overfly.runtime.etcd.client import Client
+from overfly.runtime.etcd.lineage import Mark
 from overfly.runtime.etcd.roll_call import RollCall
 from overfly.runtime.etcd.state import State, encode_commit, twin_of
 
@@ -47,6 +48,10 @@ class Replica:
         self._fillers: set[asyncio.Task[None]] = set()
         self._numbers = itertools.count(1)
         self._proposed_s = 0.0
+        self._commits = 0
+        """How many commits are under way."""
+        self._may_commit = asyncio.Event()
+        self._may_commit.set()
 
     async def follow(self) -> None:
         """Apply each new commit from etcd to the records in memory.
@@ -104,6 +109,22 @@ class Replica:
         while self.state.progress.applied < revision:
             await self._advanced.wait()
 
+    async def reach(self, mark: Mark) -> None:
+        """Return once the records have got as far as another site's have."""
+        while self.state.progress.mark < mark:
+            await self._advanced.wait()
+
+    @asynccontextmanager
+    async def without_commits(self) -> AsyncIterator[None]:
+        """Open a block in which no commit of this site is under way. New ones wait for its end."""
+        self._may_commit.clear()
+        try:
+            while self._commits:
+                await asyncio.sleep(REST_WALL_S)
+            yield
+        finally:
+            self._may_commit.set()
+
     async def commit(self, commit: bytes, timeout_s: float) -> int | None:
         """Append an encoded commit to etcd's log, and return the records' revision once it has been applied.
 
@@ -122,12 +143,15 @@ class Replica:
                     filler.add_done_callback(self._fillers.discard)
             return await asyncio.shield(outcome)
 
-        try:
-            async with _within(timeout_s):
+        async with _within(timeout_s):
+            await self._may_commit.wait()
+            self._commits += 1
+            try:
                 revision = await self._propose(partial(append, commit), again=lambda: append(twin_of(commit)))
-        finally:
-            for name in names:
-                del self._outcomes[name]
+            finally:
+                self._commits -= 1
+                for name in names:
+                    del self._outcomes[name]
         if revision is None and len(names) > 1:
             raise Unavailable("a commit was rejected, but its twin may yet hold")
         return revision

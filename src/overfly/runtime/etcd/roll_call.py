@@ -5,18 +5,19 @@ not serve until it has all that was committed before. So if *every* site serves 
 their answers covers all that anybody was told before the call. That takes no etcd, no disk and no trust in clocks.
 
 A majority would not be enough. So if any site is silent or slow, the call has no result, and the read goes through
-Raft's log instead.
+Raft's log instead. So it does at the site of etcd's leader, if a majority is much nearer than the farthest site.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Mapping
 from contextlib import ExitStack, closing, suppress
 from typing import NoReturn
 
 import msgspec
 
 from overfly.aio.rpc import Channel, Message
-from overfly.model.timeouts import CALL_WALL_S, SAMPLE_WALL_S
+from overfly.model.round_trip import RoundTrip
+from overfly.model.timeouts import CALL_WALL_S, POLL_WALL_S, SAMPLE_WALL_S
 
 
 class AskApplied(Message, frozen=True):
@@ -30,8 +31,12 @@ class Applied(Message, frozen=True):
 
 
 class RollCall:
-    def __init__(self, others: Collection[str], call: Callable[[str], Awaitable[Channel[Applied]]]) -> None:
+    def __init__(
+        self, others: Mapping[str, RoundTrip], call: Callable[[str], Awaitable[Channel[Applied]]]
+    ) -> None:
         self._others, self._call = others, call
+        self.leads = False
+        """Whether this site's member is etcd's leader."""
         self._channels: list[Channel[Applied]] | None = None
         """A connection to every other site, or None."""
         self._turn, self._has_failed = asyncio.Lock(), asyncio.Event()
@@ -41,18 +46,27 @@ class RollCall:
         while True:
             if is_steady():
                 with suppress(OSError), ExitStack() as opened:
-                    async with asyncio.timeout(CALL_WALL_S):
-                        channels = [
-                            opened.enter_context(closing(await self._call(to))) for to in self._others
-                        ]
+                    channels = []
+                    for site in self._others:
+                        async with asyncio.timeout(CALL_WALL_S):
+                            channels.append(opened.enter_context(closing(await self._call(site))))
                     self._channels = channels
                     self._has_failed.clear()
                     await self._has_failed.wait()
             await asyncio.sleep(CALL_WALL_S)
 
+    @property
+    def takes_wall_s(self) -> float:
+        """The round trip to the farthest site."""
+        return max((trip.wall_s for trip in self._others.values()), default=0.0)
+
+    def _is_log_quicker(self) -> bool:
+        trips_wall_s = sorted([0.0, *(trip.wall_s for trip in self._others.values())])
+        return self.leads and trips_wall_s[len(trips_wall_s) // 2] + POLL_WALL_S < trips_wall_s[-1]
+
     async def highest(self, generation: int) -> int | None:
         """Return the highest revision that another site has applied, or None unless all serve `generation`."""
-        if (channels := self._channels) is None:
+        if (channels := self._channels) is None or self._is_log_quicker():
             return None
         for channel in channels:
             channel.send(AskApplied())
@@ -60,7 +74,7 @@ class RollCall:
         try:
             with suppress(TimeoutError, msgspec.DecodeError):
                 # Calls may overlap. The lock is fair, so each reads the answers to its own questions.
-                async with asyncio.timeout(SAMPLE_WALL_S), self._turn:
+                async with asyncio.timeout(self.takes_wall_s + SAMPLE_WALL_S), self._turn:
                     highest = await self._hear(channels, generation)
         finally:
             if highest is None and channels is self._channels:

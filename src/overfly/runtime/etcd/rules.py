@@ -50,9 +50,9 @@ never forgets, so:
    count as lost, and if an operator accepts that, the newest of the other logs wins.
 
 Rule 2 has one gap: etcd cannot make a removal conditional. Only the leader's site removes members, right after a
-linearizable read of the membership. If it were frozen between the read and the removal, and woke during another site's
-join, it could leave one voter too few. That would last for the tenth of a second until the sites notice and stop
-answering.
+linearizable read of the membership, and it hands the lead to no other site meanwhile. If it were frozen between the
+read and the removal, and woke during another site's join, it could leave one voter too few. That would last for the
+tenth of a second until the sites notice and stop answering.
 
 To Raft, standing down looks like a crash, which is always safe. Its timing affects only how soon service resumes.
 """
@@ -135,6 +135,8 @@ class MemberStatus(Extensible, frozen=True):
     """As in `Witnesses.expect_a_mark`."""
     doubted: bool = False
     """As in `Witnesses.have_doubts`."""
+    leads: bool = False
+    """Whether the site's member was etcd's leader when it last showed that it has a quorum."""
 
 
 Statuses = Mapping[str, MemberStatus]
@@ -270,6 +272,16 @@ def is_steady(statuses: Statuses, sites: int) -> bool:
         status.quorate and {member.label for member in status.members} == labels
         for status in statuses.values()
     )
+
+
+def may_take_lead_from(me: str, statuses: Statuses) -> str | None:
+    """Return the site from which `me` may take over as etcd's leader, if there is one.
+
+    The lead stays while a site joins. It may have been handed to a member whose database that site can use (rule 8).
+    """
+    if statuses[me].leads or not all(status.quorate for status in statuses.values()):
+        return None
+    return next((site for site, status in statuses.items() if status.leads), None)
 
 
 def outlook(me: str, statuses: Statuses, sites: int) -> Literal["fine", "doubtful", "hopeless"]:

@@ -23,6 +23,7 @@ import hmac
 import os
 import time
 import zlib
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection
 from contextlib import closing, suppress
 from itertools import count, islice
@@ -33,7 +34,8 @@ import msgspec
 
 from overfly.aio.rpc import Channel, Message, Streams
 from overfly.dtn.proofs import endorsement
-from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, SILENT_WALL_S
+from overfly.model.round_trip import RoundTrip
+from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, POLL_WALL_S, SILENT_WALL_S
 from overfly.runtime.durable import write_durably
 from overfly.runtime.etcd.lineage import Mark
 
@@ -142,6 +144,23 @@ class Witness:
                 write(path, _with_crc(sealed))
 
 
+class _Line:
+    """A connection to a station's witness, on which questions may overlap."""
+
+    def __init__(self, channel: Channel[_Held], round_trip: RoundTrip) -> None:
+        self._channel, self._round_trip, self._turn = channel, round_trip, asyncio.Lock()
+
+    async def ask(self, swap: _Swap) -> _Held:
+        """The lock is fair, so each question gets its own answer. The line is of no use after an exception."""
+        asked_s = time.monotonic()
+        self._channel.send(swap)
+        async with asyncio.timeout(CALL_WALL_S), self._turn:
+            if (held := await self._channel.receive()) is None:
+                raise ConnectionResetError
+        self._round_trip.note(time.monotonic() - asked_s)
+        return held
+
+
 class Witnesses:
     """One site's dealings with the witnesses at `stations`, to each of which `call` opens a connection."""
 
@@ -172,6 +191,7 @@ class Witnesses:
         self._held: dict[str, Mark | None] = {}
         """What each plain station has, while it answers."""
         self._news = asyncio.Event()
+        self._round_trips = defaultdict[str, RoundTrip](RoundTrip)
         self.follow(stations, awaited)
 
     def follow(self, stations: Collection[str], awaited: Collection[str]) -> None:
@@ -214,6 +234,11 @@ class Witnesses:
     def are_in_touch(self) -> bool:
         """Whether any plain station answers."""
         return bool(self._held)
+
+    @property
+    def round_trip_wall_s(self) -> float:
+        """The round trip to the nearest plain station that answers."""
+        return min((self._round_trips[station].wall_s for station in self._held), default=0.0)
 
     def hear(self, sealed: bytes, *, is_from_a_site: bool = False) -> Mark | None:
         """Take in a sealed mark, and return it if it is surely true."""
@@ -265,49 +290,52 @@ class Witnesses:
 
     async def _keep_asking(self, station: str, reached: Callable[[], Mark | None]) -> None:
         while True:
-            with suppress(OSError, msgspec.DecodeError):
+            try:
                 async with asyncio.timeout(CALL_WALL_S):
                     channel = Channel[_Held](await self._call(station), _Held, _LIMIT_BYTES)
                 with closing(channel):
-                    await self._keep_telling(station, channel, reached)
+                    await self._keep_telling(station, _Line(channel, self._round_trips[station]), reached)
+            except* (OSError, msgspec.DecodeError):
+                pass
             self._held.pop(station, None)
             self._spread_news()
             await asyncio.sleep(BEAT_WALL_S)
 
-    async def _keep_telling(
-        self, station: str, channel: Channel[_Held], reached: Callable[[], Mark | None]
-    ) -> None:
-        while True:
-            self._due[station].clear()
-            offer = _Swap(new=self.seal(mark) if (mark := reached()) else b"")
-            sealed = await self._ask(channel, offer)
-            held = self.hear(sealed, is_from_a_site=station not in self.plain)
-            self._doubters.discard(station)
-            if held is None and self._is_under_last_key(sealed):
-                self._doubters.add(station)
-            self._unheard.discard(station)
-            if sealed:
-                self.marked.add(station)
-            self._has_seen_a_mark |= held is not None and station in self.plain
-            is_told = mark is not None and held is not None and held >= mark
-            while (mark := reached()) and not is_told and (held is None or held < mark):
-                before, held = (
-                    held,
-                    self.hear(sealed := await self._ask(channel, _Swap(sealed, self.seal(mark)))),
-                )
-                # Try again only if another site has come between, with a mark that is not yet enough.
-                if held is None or held >= mark or (before is not None and held <= before):
-                    break
-            if station in self.plain:
-                self._held[station] = held
-                self._spread_news()
-            await self._due[station].wait()
+    async def _keep_telling(self, station: str, line: _Line, reached: Callable[[], Mark | None]) -> None:
+        """A new mark does not wait for the answer of a far station to the last one."""
+        async with asyncio.TaskGroup() as tellings:
+            while True:
+                self._due[station].clear()
+                telling = tellings.create_task(self._tell(station, line, reached))
+                await asyncio.wait([telling], timeout=POLL_WALL_S)
+                await self._due[station].wait()
 
-    async def _ask(self, channel: Channel[_Held], swap: _Swap) -> bytes:
-        channel.send(swap)
-        async with asyncio.timeout(CALL_WALL_S):
-            if (held := await channel.receive()) is None:
-                raise ConnectionResetError
+    async def _tell(self, station: str, line: _Line, reached: Callable[[], Mark | None]) -> None:
+        offer = _Swap(new=self.seal(mark) if (mark := reached()) else b"")
+        sealed = await self._ask(line, offer)
+        held = self.hear(sealed, is_from_a_site=station not in self.plain)
+        self._doubters.discard(station)
+        if held is None and self._is_under_last_key(sealed):
+            self._doubters.add(station)
+        self._unheard.discard(station)
+        if sealed:
+            self.marked.add(station)
+        self._has_seen_a_mark |= held is not None and station in self.plain
+        is_told = mark is not None and held is not None and held >= mark
+        while (mark := reached()) and not is_told and (held is None or held < mark):
+            before, held = (
+                held,
+                self.hear(sealed := await self._ask(line, _Swap(sealed, self.seal(mark)))),
+            )
+            # Try again only if another site has come between, with a mark that is not yet enough.
+            if held is None or held >= mark or (before is not None and held <= before):
+                break
+        if station in self.plain:
+            self._held[station] = held
+            self._spread_news()
+
+    async def _ask(self, line: _Line, swap: _Swap) -> bytes:
+        held = await line.ask(swap)
         for sealed in held.relayed:
             self.hear(sealed[:_SEALED_BYTES])
             self.hear(sealed[_SEALED_BYTES:])

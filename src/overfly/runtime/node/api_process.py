@@ -24,7 +24,7 @@ from overfly.api.monitoring.latency import with_latency
 from overfly.api.operations.loss import explaining_loss, naming_awaited, with_acceptance
 from overfly.ground.records.archive import count_in, record_in
 from overfly.ground.records.loss import Remains, records_after_loss, records_without_witness, remains_in
-from overfly.ground.records.schema import HEAD, Head, digest_key, head_of
+from overfly.ground.records.schema import HEAD, LEADER, Head, digest_key, head_of
 from overfly.model import codec
 from overfly.model.calls.sessions import name_of_run
 from overfly.model.errors import Refused
@@ -78,6 +78,7 @@ async def run_api_process(
         witnesses=stations.witnesses,
         after_loss=_after_loss(deployment, name, folder),
         owner=deployment.owner,
+        is_writer=lambda state: (entry := state.get(LEADER)) is not None and entry.value == name.encode(),
     )
     records = EtcdRecords(member)
     disk = DiskReader(folder)

@@ -1,7 +1,7 @@
 """Bearer tokens (RFC 6750), each with a name and a role.
 
 - The job records hold only a hash of each token. A token is 192 random bits, so a fast hash is enough.
-- Every change writes one small entry of the records, so one read a second keeps a site up to date, however many clients
+- Every change writes one small entry of the records, so two reads a second keep a site up to date, however many clients
   it has: see `token_table.py`.
 - A new token works everywhere at once, because a site reads the records again before it rejects a token. A revoked
   one can read for up to `FRESH_WALL_S`, and can start no change. A site that cannot read the records accepts only the
@@ -18,6 +18,7 @@
 import asyncio
 import hashlib
 import hmac
+import itertools
 import math
 import re
 import secrets
@@ -46,6 +47,7 @@ from overfly.model.calls.principal import DEFAULT_QUOTA, FIRST_OPERATOR, Princip
 from overfly.model.calls.sessions import MARK_DIGITS
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
 from overfly.model.ports import Entry, Records
+from overfly.model.timeouts import POLL_WALL_S
 from overfly.security.token_table import KEY, ChangedQuota, Slot, Token, TokenTable
 
 FRESH_WALL_S = 1.0
@@ -97,6 +99,7 @@ class Tokens:
     Any call may raise `Unavailable`. A change raises `Revoked` unless the operator `by` still has a token.
     `now` is the mission clock, by which changes are dated in the audit trail.
     `issued_token` stands in for the first token, as long as this start of the fleet lasts.
+    `peek` returns an entry of the site's own copy of the records, which may lack the latest commits.
     """
 
     def __init__(
@@ -107,8 +110,9 @@ class Tokens:
         *,
         now: Callable[[], float] = lambda: 0.0,
         issued_token: str = "",
+        peek: Callable[[str], Entry | None] = lambda _: None,
     ) -> None:
-        self._records, self._wall, self._now = records, wall, now
+        self._records, self._wall, self._now, self._peek = records, wall, now, peek
         self._initial_token = initial_token.encode()
         self._first_tokens = self._initial_token, (issued_token or initial_token).encode()
         self._table = TokenTable()
@@ -116,8 +120,13 @@ class Tokens:
         """The count of the audit trail's entries about tokens. It is no later than the table."""
         self._holders: list[Principal] = []
         """This is made from the table when it is first asked for."""
-        self._read_wall_s = self._failed_wall_s = -math.inf
-        self._reading, self._turn = asyncio.Lock(), asyncio.Lock()
+        self._read_wall_s = -math.inf
+        """When the read began that the table is from."""
+        self._reading: asyncio.Task[bool] | None = None
+        self._reading_since_wall_s = math.inf
+        """The latest read, and when it began. That is never while it waits to begin."""
+        self._numbers, self._read_number = itertools.count(1), 0
+        self._following, self._turn = asyncio.Lock(), asyncio.Lock()
         self._own_turns = defaultdict[str, asyncio.Lock](asyncio.Lock)
         """Each operator has one change at most in the queue for the site's turn."""
 
@@ -131,6 +140,16 @@ class Tokens:
         if any(hmac.compare_digest(token, first) for first in self._first_tokens):
             return FIRST_OPERATOR
         return await self.holder_by_hash(hashlib.sha256(token).digest(), max_age_wall_s) if token else None
+
+    def presumed_holder(self, token: bytes) -> Principal | None:
+        """Return whose token this is, if the site can say so without a read. No answer or change may rest on that."""
+        is_unchanged = self._peek(KEY) == self._table.head
+        return self._table.find(hashlib.sha256(token).digest()) if is_unchanged else None
+
+    def read_ahead(self) -> None:
+        """Begin the read that `holder` would need shortly, so that it takes no longer than the caller's own."""
+        if self._read_wall_s <= (after_wall_s := self._wall() - FRESH_WALL_S / 2):
+            self._read_begun_after(after_wall_s)
 
     async def holder_by_hash(self, digest: bytes, max_age_wall_s: float = FRESH_WALL_S) -> Principal | None:
         """As `holder`, for the SHA-256 of any token but the first."""
@@ -338,27 +357,37 @@ class Tokens:
 
         Callers that wait at the same time share one read, so requests with bad tokens cannot flood etcd.
         """
-        asked_wall_s = self._wall()
-        if self._read_wall_s > asked_wall_s - max_age_wall_s:
-            return
-        async with self._reading:
-            if self._read_wall_s > asked_wall_s - max_age_wall_s:
-                return
-            if self._failed_wall_s > asked_wall_s:
-                raise Unavailable("the tokens cannot be read")
-            began_wall_s = self._wall()
-            try:
-                await self._catch_up()
-            except Unavailable:
-                self._failed_wall_s = self._wall()
-                raise
-            self._read_wall_s = began_wall_s
+        after_wall_s = self._wall() - max_age_wall_s
+        if self._read_wall_s <= after_wall_s and not await asyncio.shield(
+            self._read_begun_after(after_wall_s)
+        ):
+            raise Unavailable("the tokens cannot be read")
 
-    async def _catch_up(self) -> None:
-        (head, count), known = await awaited(self._records.get_many([KEY, _COUNT])), self._table.head
-        if head != known:
+    def _read_begun_after(self, wall_s: float) -> asyncio.Task[bool]:
+        if self._reading is None or self._reading.done() or self._reading_since_wall_s <= wall_s:
+            self._reading_since_wall_s = math.inf
+            self._reading = asyncio.create_task(self._read_after(self._reading))
+        return self._reading
+
+    async def _read_after(self, earlier: asyncio.Task[bool] | None) -> bool:
+        """Read the tokens, and return whether that worked. Where reads are slow, it overlaps the `earlier` one."""
+        if earlier and not earlier.done():
+            await asyncio.wait([earlier], timeout=POLL_WALL_S)
+        number, began_wall_s = next(self._numbers), self._wall()
+        self._reading_since_wall_s = began_wall_s
+        try:
+            head, count = await awaited(self._records.get_many([KEY, _COUNT]))
+            async with self._following:
+                if number > self._read_number:
+                    await self._catch_up(head)
+                    self._count, self._read_number, self._read_wall_s = count, number, began_wall_s
+        except Unavailable:
+            return False
+        return True
+
+    async def _catch_up(self, head: Entry | None) -> None:
+        if head != (known := self._table.head):
             entries = await awaited(self._records.changed(KEY, known.revision)) if known else []
             if not (known and self._table.follow(entries)):
                 self._table = TokenTable(await awaited(self._records.changed(KEY, 0)))
             self._holders = []
-        self._count = count

@@ -15,6 +15,7 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 from overfly.aio.bridge import awaited
 from overfly.api.desk import CATALOGUE
 from overfly.api.guards.fair_starts import FairStarts
+from overfly.api.guards.limits import replaying
 from overfly.api.guards.preconditions import precondition_of, with_version
 from overfly.api.guards.revocable import AnswerEnded, is_held, while_held
 from overfly.api.guards.waiting import HAS_LEFT, IS_WAITING, waiting_for
@@ -38,7 +39,10 @@ _HELD_UP = "this request was held up here for so long that it may have been give
 
 
 def guard(app: ASGIApp, public: ASGIApp, tokens: Tokens, reject: Rejections) -> ASGIApp:
-    """Pass requests with a valid token to `app`, and those that need none to `public`."""
+    """Pass requests with a valid token to `app`, and those that need none to `public`.
+
+    A read or a job goes ahead with a token that is presumed to be valid, since that is checked before its answer.
+    """
     starts = FairStarts()
 
     async def guarded(scope: Scope, receive: Receive, send: Send) -> None:
@@ -47,7 +51,13 @@ def guard(app: ASGIApp, public: ASGIApp, tokens: Tokens, reject: Rejections) -> 
             scope["path"] = f"{STAPI}/"  # STAPI's own client asks for "/", whatever URL it is given.
         if not scope["path"].startswith(("/v1", "/metrics", CATALOGUE)):
             return await public({**scope, ON_TOKEN: on_token}, receive, send)
-        if refusal := await _authenticate(scope, tokens, reject, FRESH_WALL_S):
+        if (scope["method"] == "GET" or _is_job(scope)) and (
+            holder := tokens.presumed_holder(token_in(scope))
+        ):
+            scope["holder"] = holder
+            if scope["method"] == "GET":
+                tokens.read_ahead()
+        elif refusal := await _authenticate(scope, tokens, reject, FRESH_WALL_S):
             return await refusal(scope, receive, send)
         on_token(name := scope["holder"].name)
         asyncio.get_running_loop().call_soon(await starts.wait(name))
@@ -73,6 +83,10 @@ def _is_from_browser(scope: Scope) -> bool:
     return b"text/html" in dict(scope["headers"]).get(b"accept", b"")
 
 
+def _is_job(scope: Scope) -> bool:
+    return (scope["method"], scope["path"]) == ("POST", "/v1/jobs")
+
+
 def _only_reads(scope: Scope) -> bool:
     """Return whether the request changes nothing. A dry run and a search are sent by POST."""
     path: str = scope["path"]
@@ -88,6 +102,38 @@ def guard_again(site: ASGIApp, tokens: Tokens, reject: Rejections) -> ASGIApp:
     """
 
     async def guarded(scope: Scope, receive: Receive, send: Send) -> None:
+        is_presumed = _is_job(scope) and tokens.presumed_holder(token_in(scope)) == scope["holder"]
+        await (check_once if is_presumed and not scope[HAS_LEFT]() else check_first)(scope, receive, send)
+
+    async def check_once(scope: Scope, receive: Receive, send: Send) -> None:
+        """A job is taken up only after a sign of life, so the read that follows that is the only one that it needs.
+
+        An answer that comes without one waits for that read instead. If the read shows another quota, the site's
+        answer is dropped, and the job starts again.
+        """
+        body, is_checked = (await receive())["body"], False  # It is whole by now.
+        instead: ASGIApp | None = None
+
+        async def is_as_presumed() -> bool:
+            nonlocal is_checked, instead
+            refusal, is_checked = await _authenticate(now := {**scope}, tokens, reject, 0.0), True
+            instead = refusal or (None if now["holder"] == scope["holder"] else check_first)
+            return instead is None
+
+        async def is_waiting() -> bool:
+            return await scope[IS_WAITING]() and await is_as_presumed()
+
+        async def send_if_as_presumed(message: Message) -> None:
+            if not is_checked and message.get("status", 503) != 503:
+                await is_as_presumed()
+            if instead is None:
+                await send(message)
+
+        await site({**scope, IS_WAITING: is_waiting}, replaying(body, receive), send_if_as_presumed)
+        if instead is not None:
+            await instead(scope, replaying(body, receive), send)
+
+    async def check_first(scope: Scope, receive: Receive, send: Send) -> None:
         async def is_waiting() -> bool:
             return await scope[IS_WAITING]() and await is_held(partial(tokens.holder, token_in(scope), 0.0))
 

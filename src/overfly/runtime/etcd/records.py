@@ -30,6 +30,10 @@ class EtcdRecords:
     def get(self, key: str) -> Future[Entry | None]:
         return self._read(lambda state: state.get(key))
 
+    def peek(self, key: str) -> Entry | None:
+        """Return an entry as this site has it just now, if it serves. That is no read, and may be out of date."""
+        return replica.state.get(key) if (replica := self._member.replica) else None
+
     def get_many(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
         return self._read(lambda state: [state.get(key) for key in keys])
 

@@ -100,10 +100,8 @@ async def run_api_process(
         behind, Deliveries(records, partial(read_data, folder)), partial(_now_s, deployment)
     )
     behind = with_acceptance(behind, member.loss, member.accept_loss, member.refusal)
-    tokens, now = (
-        Tokens(records, deployment.token, issued_token=deployment.issued_token),
-        partial(_now_s, deployment),
-    )
+    tokens = Tokens(records, deployment.token, issued_token=deployment.issued_token, peek=records.peek)
+    now = partial(_now_s, deployment)
     # A fleet with TLS takes sessions too, since a proxy may offer it to clients over plain HTTP.
     run = name_of_run(deployment.session_key, deployment.loopback_key or deployment.secret)
     front = make_front(

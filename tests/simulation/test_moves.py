@@ -2,6 +2,7 @@
 
 import zlib
 from collections.abc import Callable
+from functools import partialmethod
 from pathlib import Path
 
 import pytest
@@ -16,7 +17,7 @@ from overfly.model.messaging.messages import (
 from overfly.model.policy import MovePolicy
 from tests.simulation.stage import SUBMITTED_S, Stage, job
 from tests.swarm.jobs import Json
-from tests.swarm.trial import is_move
+from tests.swarm.trial import Trial, is_move
 
 GAP_S = 5
 CROWD = 40
@@ -42,9 +43,9 @@ PRESSED = URGENT | {"deadline_s": 3600}
 either_kind = pytest.mark.parametrize("urgent", [URGENT, PRESSED], ids=["once admitted", "to be admitted"])
 
 
-def crowded(folder: Path, policy: str = "", last: object = URGENT) -> Stage:
+def crowded(folder: Path, policy: str = "", last: object = URGENT, kind: type[Stage] = Stage) -> Stage:
     crowd = (tiles(f"routine-{i}", deadline_s=6 * 3600) for i in range(CROWD))
-    return Stage(folder, *crowd, last, shape="dense", gap_s=GAP_S, policy=policy)
+    return kind(folder, *crowd, last, shape="dense", gap_s=GAP_S, policy=policy)
 
 
 def moved_jobs(stage: Stage) -> set[str]:
@@ -87,6 +88,20 @@ def test_an_urgent_job_gets_nearly_what_it_would_alone_and_no_job_is_set_back(tm
     everything_went_as_last_booked(stage)
     assert stage.all("failure") == [] and behind.all("replanned") == []
     assert delivered_s(stage) < delivered_s(alone) + 300 < delivered_s(behind) - 1200
+
+
+class FarShards(Stage):
+    def prepare(self) -> None:
+        self.world.stream_delay_wall_s = lambda: 0.15
+
+
+def test_jobs_are_moved_though_their_shards_are_farther_away_than_a_heartbeat(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Trial, "__init__", partialmethod(Trial.__init__, speed=8))
+    stage = crowded(tmp_path, kind=FarShards)
+    stage.run(URGENT_S + 300)
+    assert moved_jobs(stage)
 
 
 def test_an_urgent_job_is_answered_with_its_unaided_plan_and_then_gets_a_better_one(tmp_path: Path) -> None:

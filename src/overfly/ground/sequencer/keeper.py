@@ -117,4 +117,6 @@ class FleetKeeper(FleetState):
     def _term_as_change(self) -> changes.TermChanged:
         term, sites = self.term, (owner.seat.site for owner in self._shards)
         leads_s = {site: self.membership.lead_s(site) for site in sites}
-        return changes.TermChanged(term.since_s, term.confirmed_s, term.resumed_s, term.hearings_s, leads_s)
+        return changes.TermChanged(
+            term.since_s, term.confirmed_s, term.resumed_s, term.hearings_s, leads_s, self.now_s
+        )

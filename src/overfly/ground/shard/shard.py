@@ -107,7 +107,7 @@ class Shard:
             self._keep_up_with_stations()
             clock = self.state.repeat_clock
             clock.count(self._host.now(), is_behind=self.state.is_behind)
-            self.link.send(Pace(self._host.behind_s, clock.stood_s))
+            self.link.send(Pace(self._host.behind_s, clock.stood_s, change.sent_s))
 
     def _keep_up_with_stations(self) -> None:
         stations = (station.name for station in self.state.fleet.stations)

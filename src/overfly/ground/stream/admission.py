@@ -25,6 +25,8 @@ class Pace(Message, frozen=True):
     """How long the sequencer's messages wait for the shard."""
     stood_s: float = 0.0
     """How much time the shard's clock of repeats has lost: see `network/repeat_clock.py`."""
+    asked_s: float = 0.0
+    """When the sequencer sent that heartbeat."""
 
 
 ToSequencer = Pace

@@ -36,6 +36,7 @@ class TermChanged(Change[None], frozen=True):
     hearings_s: tuple[float, ...]
     leads_s: dict[str, float]
     """By how much the clock of each shard's site is ahead of the sequencer's, at least: see `shard/clock.py`."""
+    sent_s: float = 0.0
 
     def apply(self, state: FleetState) -> None:
         term = state.term

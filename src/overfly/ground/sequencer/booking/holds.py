@@ -4,7 +4,7 @@ Each owner first holds its jobs, so that they are still free to move when their 
 answer is taken to say no, since it may be frozen, and must not hold up the jobs of others.
 """
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -33,7 +33,9 @@ class Holds:
     async def requests(self, keys: Sequence[str], from_s: float) -> list[PlanRequest]:
         """Return a request to plan from `from_s` for each of these jobs that may still be moved, in their order."""
         shares = self._shards.divide(keys, str).items()
-        answers = await self._in_time([owner.ask(said.AskMoves(tuple(own), from_s)) for owner, own in shares])
+        answers = await self._in_time(
+            {owner: owner.ask(said.AskMoves(tuple(own), from_s)) for owner, own in shares}
+        )
         found = {request.job.key: request for answer in answers for request in answer.requests}
         return [found[key] for key in keys if key in found]
 
@@ -44,7 +46,7 @@ class Holds:
             owner: owner.ask(said.Hold(tuple(own), len(own) / len(plans))) for owner, own in shares.items()
         }
         try:
-            held = sum(verdict.is_yes for verdict in await self._in_time(asked.values()))
+            held = sum(verdict.is_yes for verdict in await self._in_time(asked))
             is_committed = held == len(shares) and all(owner.is_open for owner in shares) and commit()
         except Exception:  # Not `finally`, which also runs when an ended term is collected as garbage.
             self._let_go(shares, asked)
@@ -65,7 +67,10 @@ class Holds:
         for owner in shares:
             self._term.spawn(partial(once_held, owner))
 
-    async def _in_time(self, replies: Iterable[Future[_Result]]) -> list[_Result]:
-        """Return the results that come within a heartbeat."""
-        until_s = self._clock.now() + BEAT_WALL_S * self._clock.speed
-        return [result for reply in replies if (result := await in_time(self._clock, until_s, reply))]
+    async def _in_time(self, replies: Mapping[ShardLink, Future[_Result]]) -> list[_Result]:
+        """Return the results that come within a heartbeat, beyond the round trip to the farthest of their shards."""
+        wait_wall_s = BEAT_WALL_S + max((owner.round_trip.wall_s for owner in replies), default=0)
+        until_s = self._clock.now() + wait_wall_s * self._clock.speed
+        return [
+            result for reply in replies.values() if (result := await in_time(self._clock, until_s, reply))
+        ]

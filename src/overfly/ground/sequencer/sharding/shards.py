@@ -18,6 +18,7 @@ from overfly.ground.term import Term
 from overfly.model.codec import Message
 from overfly.model.future import Future
 from overfly.model.ports import Seat, ShardLoss, SiteHost
+from overfly.model.round_trip import RoundTrip
 from overfly.model.timeouts import HUNG_WALL_S, ROUND_WALL_S, SILENT_WALL_S
 
 _Item = TypeVar("_Item")
@@ -34,6 +35,7 @@ class ShardLink(Link):
         self._host, self._shards = host, shards
         self.started_s = host.now()
         self.is_behind = False
+        self.round_trip = RoundTrip()
         self._unanswered_s = -math.inf
         """When it was first sent a heartbeat since it last answered one."""
         self.next_answer: Future[None] = Future()
@@ -69,6 +71,7 @@ class ShardLink(Link):
         if isinstance(message, Pace):
             self.is_behind = message.behind_s > SILENT_WALL_S * self._host.speed
             self.taken_s, self.stood_s = self._host.now() - message.behind_s, message.stood_s
+            self.round_trip.note((self._host.now() - message.asked_s) / self._host.speed)
             self._unanswered_s, answered, self.next_answer = math.inf, self.next_answer, Future()
             answered.resolve(None)
         else:

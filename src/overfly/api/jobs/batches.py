@@ -1,6 +1,7 @@
 """Serves batches (`model/calls/batch.py`).
 
-This runs in the API process, and ground control sees only single submissions.
+This runs in the API process, and ground control sees only single submissions. They go in groups, and those that wait
+together share a sign of life, a read of the tokens and a write. So a batch takes a few round trips for each group.
 
 A batch lives no longer than its request, and nothing is stored for it. Its urgent jobs go first. A job's time counts
 from when its batch was first sent, so its first plan must make up for its wait here. If the site stays unsure, the jobs
@@ -23,7 +24,7 @@ from overfly.api.guards.limits import whole_body
 from overfly.api.guards.tries import QUEUED_KEY, try_of
 from overfly.api.guards.waiting import HAS_LEFT, IS_WAITING
 from overfly.api.jobs.batch_stream import BatchStream, Questions
-from overfly.api.on_behalf import WINDOW, Persistence, call, side_by_side
+from overfly.api.on_behalf import Persistence, call, side_by_side
 from overfly.api.replies import BODY_BYTES, as_json, respond
 from overfly.ground.network.calls import BUSY, UNSURE
 from overfly.model.calls.batch import (
@@ -43,6 +44,8 @@ OWNER_BYTES, SITE_BYTES = 2 * BATCH_BYTES, 32 * BATCH_BYTES
 """How much of one owner's batches a site holds at a time, and how much of everybody's."""
 MAX_OPEN = 128
 """How many batches one owner may have open at a site."""
+GROUP = 64
+"""How many jobs of one owner's batches are under way at a time."""
 _LINES_PER_TURN = 100
 
 
@@ -59,7 +62,7 @@ class Batches:
         """`now` reads the mission clock, whose speed may change while a job waits."""
         self._rest, self._site, self._now = rest, site, now
         self._questions: Questions = {}
-        self._windows = defaultdict[str, asyncio.Semaphore](partial(asyncio.Semaphore, WINDOW))
+        self._windows = defaultdict[str, asyncio.Semaphore](partial(asyncio.Semaphore, GROUP))
         self._open, self._owner_bytes, self._site_bytes = Counter[str](), Counter[str](), 0
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:

@@ -76,6 +76,19 @@ def test_no_plan_is_committed_for_a_shard_that_has_fallen_silent(tmp_path: Path)
     assert stage.all("booked", job="b")
 
 
+def test_the_jobs_of_a_silent_shard_keep_no_place_from_the_others(tmp_path: Path) -> None:
+    stage = Services(tmp_path, policy=THREE)
+    stage.strike_shard(silent := owner(stage, "b"), 2000)
+    stage.run(120)
+    jobs = later("j", 60)
+    stage.send(ADA, [job for job in jobs if owner(stage, job["key"]) is silent])
+    stage.run(5)
+    assert outcomes(
+        stage.submit(ADA, [next(job for job in jobs if owner(stage, job["key"]) is not silent)])
+    ) == {201: 1}
+    assert not stage.all("shard_lost")
+
+
 def test_an_analysts_jobs_do_not_wait_for_each_others_writes(tmp_path: Path, monkeypatch: Patch) -> None:
     stage = Services(tmp_path)
     monkeypatch.setattr(records, "ONE_WAY_S", 15)

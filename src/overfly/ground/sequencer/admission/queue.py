@@ -79,7 +79,7 @@ class _Places(NamedTuple):
 
     @classmethod
     def of(cls, holders: Sequence[float], left: int, for_seniors: int) -> "_Places":
-        senior_s = holders[len(holders) // 2 if left > 1 else 0] if holders else -math.inf
+        senior_s = holders[len(holders) // 2 if left > 1 else 0] if holders and for_seniors else -math.inf
         return cls(max(0, left - for_seniors), max(0, min(left, for_seniors)), senior_s)
 
     def has_one_for(self, since_s: float) -> bool:
@@ -112,7 +112,9 @@ class AdmissionQueue:
 
         def credit(credited: _Places, left: _Places, kept: int = 0) -> Credit:
             tries = int(min(max(0, credited.free - kept), most))
-            return Credit(tries, (state.now_s - left.senior_s) / state.wall(1))
+            waited_s = state.now_s - left.senior_s
+            # While there is no place even for a senior, only a longer wait than any so far is worth a try.
+            return Credit(tries, (waited_s if left.for_seniors else max(waited_s, self.backlog_s)) / state.wall(1))
 
         shared, own = zip(self._left(who, _CREDITED, is_urgent), self._left(who, 1, is_urgent), strict=True)
         return Grant(credit(*shared, kept), credit(*own), self._policy.refuse_after_share / state.wall(1))
@@ -167,7 +169,7 @@ class AdmissionQueue:
         most = math.ceil(fair if who.quota is None else min(fair, self._rounds(share) * self._turns_each()))
         # What a burst of this sender's has taken beyond its share is no reason to keep other senders out.
         left = math.ceil(_HEADROOM * room) + _FOR_SENIORS - len(ahead.all) + max(0, len(own) - most)
-        for_seniors = min(_FOR_SENIORS, most - PLANNED_AT_ONCE)
+        for_seniors = _FOR_SENIORS if most >= 4 * _FOR_SENIORS else 0  # A small share has none to spare.
         return _Places.of(ahead.all, left, _FOR_SENIORS), _Places.of(own, most - len(own), for_seniors)
 
     def _room(self, share: float, is_urgent: bool) -> float:

@@ -302,6 +302,8 @@ class Timetable:
             if address != destination:  # A station keeps what it passes on, and reports it as it lands.
                 self._expect(output, on_route, address, kept_s, min(due_s, kept_s + late_s))
         awaited = self._awaited_pieces(transfer, on_route) if self._patience_s else ()
+        if self._patience_s and len(on_route) < len(transfer.pieces):
+            awaited = {*awaited, *self._landed_elsewhere(transfer, set(transfer.pieces).difference(on_route))}
         self._place(output, destination, dict.fromkeys(awaited, transfer.arrival_s))
         if not self._expect(output, [i for i in on_route if i not in awaited], destination, arrival_s, due_s):
             self.breaks.append(NeverCame(transfer))
@@ -336,6 +338,20 @@ class Timetable:
         if self._reported_by_s <= landing.end_s + ON_TIME_S:
             return pieces
         return self._holders.pieces(landing.to, transfer.output).keys() & pieces
+
+    def _landed_elsewhere(self, transfer: Transfer, pieces: set[int]) -> set[int]:
+        """Return those rerouted `pieces` that have landed at a sound station, and lack only their way over a line."""
+        output, to = transfer.output, transfer.destination
+        if not self._fleet.is_station(to) or self._now_s > transfer.arrival_s + self._patience_s:
+            return set()
+        sound = [
+            station.name
+            for station in self._fleet.stations
+            if station.name not in self._unreachable
+            and not self.detector.was_out(station.name, transfer.route[0].start_s, self._now_s)
+        ]
+        landed = (self._holders.pieces(station, output) for station in sound if to in sound)
+        return pieces & set[int]().union(*landed)
 
     def _slowest_s(self, transfer: Transfer, arrival_s: float) -> float:
         """Return until when pieces that were to come at `arrival_s` are taken to be slow, and not lost.

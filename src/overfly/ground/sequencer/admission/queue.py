@@ -114,7 +114,9 @@ class AdmissionQueue:
             tries = int(min(max(0, credited.free - kept), most))
             waited_s = state.now_s - left.senior_s
             # While there is no place even for a senior, only a longer wait than any so far is worth a try.
-            return Credit(tries, (waited_s if left.for_seniors else max(waited_s, self.backlog_s)) / state.wall(1))
+            return Credit(
+                tries, (waited_s if left.for_seniors else max(waited_s, self.backlog_s)) / state.wall(1)
+            )
 
         shared, own = zip(self._left(who, _CREDITED, is_urgent), self._left(who, 1, is_urgent), strict=True)
         return Grant(credit(*shared, kept), credit(*own), self._policy.refuse_after_share / state.wall(1))

@@ -227,7 +227,7 @@ def test_a_backlog_that_is_at_its_sites_is_not_forwarded_again_while_their_answe
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, held_wall_s: float
 ) -> None:
     told, held, handle = (
-        watch_collection(monkeypatch),
+        watch_collection(monkeypatch, lambda: stage.now_s),
         list[tuple[SiteCore, msg.AskReport]](),
         SiteCore.handle,
     )

@@ -67,7 +67,7 @@ def test_an_owner_sees_previews_everywhere_through_faults_until_they_are_gone(tm
         ada = connect(data, token)
         ada.submit(WAITING)
         ada.place_order("mosaic", TRIANGLE, terms("area"))
-        assert [it.step for it in ada.wait_for_previews("waiting")] == [STEP]
+        assert [it.step for it in ada.previews("waiting", wait_s=PATIENCE_WALL_S)] == [STEP]
         png = ada.preview("waiting", STEP)
 
         for url in fleet.urls:
@@ -76,7 +76,11 @@ def test_an_owner_sees_previews_everywhere_through_faults_until_they_are_gone(tm
             command("previews", "waiting", "--out", tmp_path / "out", "--json", "--data", data)
         )
         (path,) = (tmp_path / "out" / "waiting.provisional").iterdir()
-        assert printed["provisional"] and printed["files"] == {STEP: str(path)} and path.read_bytes() == png
+        assert (
+            printed["provisional"]
+            and printed["previews"][0]["file"] == str(path)
+            and path.read_bytes() == png
+        )
         for other in others:
             with pytest.raises(InputError):
                 connect(data, other).preview("waiting", STEP)
@@ -89,6 +93,8 @@ def test_an_owner_sees_previews_everywhere_through_faults_until_they_are_gone(tm
         assert "provisional" in command("previews", "waiting", "--data", data)
 
         (part,) = ada.wait_for_order("area").parts
+        assert f"{part.job}  cap" in command("previews", "area", "--wait", "--data", data)
+        assert "no job and no order" in command("previews", "other", "--data", data, code=4)
         shown = [pixels(ada.preview(part.job, it.step))[..., 3] > 0 for it in ada.previews(part.job)]
         assert shown and all(0 < it.mean() < 1 for it in shown)
         with page_at(fleet.urls[-1], PATIENCE_WALL_S) as page:

@@ -6,14 +6,20 @@ from typing import Any
 
 import pytest
 from msgspec.structs import replace
+from typer.testing import CliRunner
 
+from overfly.audit.check import check
+from overfly.cli.app import app
 from overfly.ground.network import messages as msg
 from overfly.model.calls.principal import FIRST_OPERATOR, Principal
 from overfly.model.jobs.expiry import ExpiryChange
 from overfly.model.messaging.bundles import ControlBundle
 from overfly.model.messaging.previews import Picture, Preview
 from overfly.model.timeouts import FROZEN_WALL_S
+from overfly.runs.events import read_events
+from overfly.workloads.workload import Submission, write_workload
 from tests.simulation.stage import STEP_S, Stage, chain
+from tests.swarm.fleets import text_of
 
 
 def ask(stage: Stage, site: str, call: str, *arguments: object, service: str = "previews") -> Any:
@@ -51,6 +57,30 @@ def test_a_preview_can_be_fetched_at_every_site_before_the_product_and_the_leade
     summary = json.loads((tmp_path / "record" / "summary.json").read_text())
     assert summary["first_preview_p95_s"] == pytest.approx(figures["first_preview_p95_s"], abs=0.01)
     assert summary["first_preview_p95_s"] < summary["wait_p95_s"]
+
+
+def test_the_option_asks_for_previews_of_every_job_and_the_record_passes_the_check(tmp_path: Path) -> None:
+    (fleet := tmp_path / "fleet.toml").write_text(text_of("five-sites"))
+    lines = [
+        Submission(200, job) for job in (chain(), chain("b", preview=False), "no job", {"key": "\ud800"})
+    ]
+    write_workload(workload := tmp_path / "jobs.jsonl", lines)
+    words = (
+        "simulate",
+        "--fleet",
+        fleet,
+        "--workload",
+        workload,
+        "--out",
+        tmp_path / "out",
+        "--cores",
+        1,
+        "--previews",
+    )
+    played = CliRunner().invoke(app, list(map(str, words)))
+    assert played.exit_code == 0 and "Previews" in played.output, played.output
+    assert {event["job"] for event in read_events(tmp_path / "out" / "events", ["previewed"])} == {"a", "b"}
+    assert check(tmp_path / "out").ok
 
 
 def test_previews_move_no_step_and_no_piece_in_orbit(tmp_path: Path) -> None:

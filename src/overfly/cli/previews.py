@@ -1,40 +1,56 @@
-"""The command that lists and fetches a job's previews."""
+"""The command that lists and fetches the previews of a job, or of an order in parts."""
 
 import math
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
+from msgspec.structs import asdict
 
 from overfly.cli.address import FleetAddress
-from overfly.cli.jobs import Key, Timeout
+from overfly.cli.jobs import Timeout
 from overfly.cli.options import AsJson
 from overfly.cli.output import show
+from overfly.model.errors import NotFound
 from overfly.model.inputs.times import mission_text
+from overfly.model.messaging.previews import PreviewInfo
+
+if TYPE_CHECKING:
+    from overfly.client import Client
 
 
 def previews(
     address: FleetAddress,
-    key: Key,
+    key: Annotated[str, typer.Argument(help="The key of a job, or else of an order in parts.")],
     out: Annotated[
         Path | None,
-        typer.Option("--out", "-o", help="A folder for the pictures, as KEY.provisional/STEP.png."),
+        typer.Option("--out", "-o", help="A folder for the pictures, as JOB.provisional/STEP.png."),
     ] = None,
-    then_wait: Annotated[
-        bool, typer.Option("--wait", help="Wait for the first, or for the job's end.")
-    ] = False,
+    then_wait: Annotated[bool, typer.Option("--wait", help="Wait for the first, or for the end.")] = False,
     timeout: Timeout = None,
     as_json: AsJson = False,
 ) -> None:
-    """List or fetch the small pictures of a job's captures that come ahead of its product. They are provisional."""
+    """List or fetch the small pictures of the captures, which come ahead of the product. They are provisional."""
+    listed, lines = [], []
     with address.connect() as client:
-        waits_s = (math.inf if then_wait else 0) if timeout is None else timeout
-        found = client.wait_for_previews(key, timeout_s=waits_s)
-        files = {} if out is None else client.download_previews(key, out)
-        lines = [
-            f"{it.step}  provisional, captured {mission_text(client.epoch, it.captured_s)}  {files.get(it.step, '')}"
-            for it in found
-        ]
-    text = "\n".join(line.rstrip() for line in lines) or f"{key} has no previews just now."
-    paths = {step: str(path) for step, path in files.items()}
-    show({"key": key, "provisional": True, "previews": found, "files": paths}, text, as_json)
+        wait_s = (math.inf if then_wait else 0) if timeout is None else timeout
+        for job, found in _by_job(client, key, wait_s).items():
+            files = {} if out is None else client.download_previews(job, out)
+            for info in found:
+                file = str(files[info.step]) if info.step in files else None
+                listed.append({"job": job, **asdict(info), "file": file})
+                captured = mission_text(client.epoch, info.captured_s)
+                lines.append(f"{job}  {info.step}  provisional, captured {captured}  {file or ''}".rstrip())
+    text = "\n".join(lines) or f"{key} has no previews just now."
+    show({"key": key, "provisional": True, "previews": listed}, text, as_json)
+
+
+def _by_job(client: "Client", key: str, wait_s: float) -> dict[str, tuple[PreviewInfo, ...]]:
+    try:
+        client.status(key)
+    except NotFound:
+        try:
+            return client.order_previews(key, wait_s=wait_s)
+        except NotFound:
+            raise NotFound(f"there is no job and no order with the key {key!r}") from None
+    return {key: client.previews(key, wait_s=wait_s)}

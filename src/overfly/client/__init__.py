@@ -51,6 +51,6 @@ __all__ = [
 
 
 class Client(
-    BatchCalls, OrderCalls, CatalogueCalls, PreviewCalls, RemovalCalls, OperatorCalls, ScheduleCalls
+    BatchCalls, PreviewCalls, OrderCalls, CatalogueCalls, RemovalCalls, OperatorCalls, ScheduleCalls
 ):
     """A connection to a fleet's control sites, which fails over between them."""

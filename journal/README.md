@@ -74,6 +74,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [other DTN nodes](other-dtn-nodes.md) | reading what real nodes send, and a job through HDTN |
 | [a satellite's processor time](what-a-satellite-costs.md), [its memory](a-satellites-memory.md), [fewer telecommands](fewer-telecommands.md) | where they go, and what was saved |
 | [guards](guards.md) | how much slack plans need for real processes |
+| [previews](previews.md) | a small picture of each capture, in time that no job has booked |
 | [imaging](imaging.md) | real pixels, the same on every machine; coasts, clipping and resolution |
 | [one baseline](one-baseline.md) | `change` without a memory in orbit, what is new, and stated cloud |
 | [change](change.md) | a difference of NDVI, and the heuristics that it replaced |

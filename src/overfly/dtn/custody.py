@@ -20,7 +20,7 @@ from abc import abstractmethod
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from functools import partial
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
 
@@ -29,7 +29,8 @@ from overfly.dtn.index import Held
 from overfly.dtn.links import Links
 from overfly.dtn.second_copies import SecondCopies
 from overfly.dtn.spare_storage import SpareStorage
-from overfly.dtn.store import Store
+from overfly.dtn.staging import StagedPiece
+from overfly.dtn.store import Store, Write
 from overfly.model.events.data import SpareDeclined
 from overfly.model.events.failures import LargeOutput, MissedContact
 from overfly.model.fleets.contact import Contact
@@ -118,6 +119,19 @@ class Transit:
 
     def expect_signal(self) -> None:
         self.is_signal_due = True
+
+
+class _Receipt(NamedTuple):
+    """What is to become of a piece that has come from `peer`."""
+
+    peer: str
+    data_bundle: DataBundle
+    onward: SourceRoute | None
+    detour: SourceRoute | None
+    """The detour that ends here, since `onward` has been reserved in its place."""
+    is_new: bool
+    terms: tuple[SourceRoute | None, float, tuple[str, float] | None] | None
+    """The last arguments of `Store.take`, or None if the piece is refused."""
 
 
 class Custody:
@@ -244,14 +258,58 @@ class Custody:
 
         A stored piece is then forwarded along its route, or kept here if this is its last hop.
         """
-        piece, data, source_route = data_bundle.piece, data_bundle.data, data_bundle.source_route
+        receipt, held = self._consider(peer, data_bundle), None
+        if receipt.terms:
+            held = self._store.take(data_bundle.piece, data_bundle.data, peer, *receipt.terms)
+        self._answer(receipt, held)
+        if held:
+            self._act_on(receipt, held)
+
+    def receive_staged(self, pieces: Iterable[tuple[str, DataBundle, StagedPiece]]) -> None:
+        """Do as `receive` for several pieces, each with its sender. Those that are alike share a sync."""
+        run: list[tuple[_Receipt, Write | None]] = []
+        for peer, data_bundle, data in pieces:
+            if run and not self._may_share_sync(run[-1][0], data_bundle):
+                self._commit(run)
+                run = []
+            receipt = self._consider(peer, data_bundle)
+            run.append(
+                (receipt, receipt.terms and self._store.write(data_bundle.piece, data, peer, *receipt.terms))
+            )
+        self._commit(run)
+
+    def _may_share_sync(self, last: _Receipt, data_bundle: DataBundle) -> bool:
+        """Return whether a piece can be taken while others wait for their sync, with no harm to either.
+
+        That is so for a new piece of the same transfer, which has its room and evicts nothing.
+        """
+        piece, route, before = data_bundle.piece, data_bundle.source_route, last.data_bundle.source_route
+        is_alike = piece.output == last.data_bundle.piece.output and route.destination == before.destination
+        is_alike = is_alike and len(route.route) == len(before.route)
+        has_room = self._on_ground or self._store.used_mb + piece.size_mb <= self.spare_storage.store_mb
+        is_reserved = self._is_reserved(route) and self._is_reserved(before)
+        return is_alike and is_reserved and has_room and self._store.is_new(piece)
+
+    def _commit(self, run: list[tuple[_Receipt, Write | None]]) -> None:
+        taken = self._store.commit([write for _, write in run if write])
+        answers = [(receipt, write.held if write and write.held in taken else None) for receipt, write in run]
+        for receipt, held in answers:
+            self._answer(receipt, held)
+        for receipt, held in answers:
+            if held and self._store.holds(
+                held
+            ):  # What is done about one piece may release the rest of its output.
+                self._act_on(receipt, held)
+
+    def _consider(self, peer: str, data_bundle: DataBundle) -> _Receipt:
+        piece, source_route = data_bundle.piece, data_bundle.source_route
         if piece.index in self._store.pieces(piece.output):
             self._store.verify(piece.output)  # A forged piece has not paid for the true one's room.
         is_last_hop = source_route.destination == self._host.name or len(source_route.route) < 2
         onward = (
             None if self._on_ground or is_last_hop else replace(source_route, route=source_route.route[1:])
         )
-        held, is_new, detour = None, piece.index not in self._store.pieces(piece.output), None
+        terms, is_new, detour = None, piece.index not in self._store.pieces(piece.output), None
         if onward and onward.detours and (reserved := self._reserved_route(piece, onward)):
             # A copy of the route makes this a new transit, as any other receipt does.
             onward, detour = replace(reserved), onward
@@ -261,7 +319,13 @@ class Custody:
         if is_welcome and self._owner.wants(piece.output) and self._has_room(data_bundle):
             origin = source_route.origin
             relayed_from = None if origin in (peer, self._host.name) else (origin, source_route.issued_s)
-            held = self._store.take(piece, data, peer, onward, self._links.closes_s(peer), relayed_from)
+            terms = onward, self._links.closes_s(peer), relayed_from
+        return _Receipt(peer, data_bundle, onward, detour, is_new, terms)
+
+    def _answer(self, receipt: _Receipt, held: Held | None) -> None:
+        """Signal whether a piece is held. If it is, note who else has it, and which room it takes."""
+        peer, data_bundle, onward, detour, is_new, _ = receipt
+        piece, source_route = data_bundle.piece, data_bundle.source_route
         if source_route.is_pressing and not (held and is_new):
             self._host.log(SpareDeclined(piece.output.job, sender=peer))
         if held is None:
@@ -283,7 +347,10 @@ class Custody:
             self.spare_storage.remove(held)
         elif is_new:
             self.spare_storage.add(held)
-        if onward is None:
+
+    def _act_on(self, receipt: _Receipt, held: Held) -> None:
+        piece, source_route = receipt.data_bundle.piece, receipt.data_bundle.source_route
+        if receipt.onward is None:
             if source_route.is_held_up or (source_route.detours and not source_route.spare):
                 self._owner.held_up(piece.output.job)
             self._owner.arrived(held)
@@ -291,7 +358,7 @@ class Custody:
                 self._owner.kept(held)
         else:
             self.keep_if_needed(held)
-            self.forward([self._transit(held, onward)])
+            self.forward([self._transit(held, receipt.onward)])
 
     def _reserved_route(self, piece: Piece, detour: SourceRoute) -> SourceRoute | None:
         """Return the route that a repair has since reserved for `piece` from here to the same destination, if any.

@@ -42,6 +42,10 @@ class Sums(NamedTuple):
     def of(cls, data: bytes) -> "Sums":
         return cls(len(data), google_crc32c.value(data), _hash(data))
 
+    def are_proven_by(self, piece: Piece) -> bool:
+        """Return whether the label's proof is about these bytes. That does not show the proof to be true."""
+        return piece.proof is not None and piece.proof.digest == self.digest
+
 
 class Warrantor:
     """Ground control's part: it knows every node's key, and signs the warrants."""
@@ -126,8 +130,7 @@ def warrant_in(piece: Piece | Preview, proof: Proof) -> tuple[bytes, bytes]:
 
 
 def matches_digest(piece: Piece, data: bytes) -> bool:
-    """Return whether `data` are the bytes that the label's proof is about. That does not show the proof to be true."""
-    return piece.proof is not None and piece.proof.digest == _hash(data)
+    return Sums.of(data).are_proven_by(piece)
 
 
 def is_genuine(piece: Piece, keys: MakerKeys) -> bool:

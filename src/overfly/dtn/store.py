@@ -29,8 +29,9 @@ import google_crc32c
 from overfly.dtn.disk_account import DiskAccount
 from overfly.dtn.index import Held, Index
 from overfly.dtn.late_pieces import LatePieces
-from overfly.dtn.proofs import is_genuine, matches_digest
+from overfly.dtn.proofs import Sums, is_genuine
 from overfly.dtn.rations import Charge, Rations, label_bytes
+from overfly.dtn.staging import StagedPiece, Staging
 from overfly.model import codec
 from overfly.model.errors import Unreadable
 from overfly.model.events.data import Kept, PieceEvent, ReadAgain, Released, SetAside, Stored
@@ -76,7 +77,7 @@ def log_span(host: Host, event: SpanEvent, output: Output, offset_mb: float, siz
     host.log(event(output.job, output.step, output.attempt, offset_mb, size_mb))
 
 
-class _Write(NamedTuple):
+class Write(NamedTuple):
     """A received piece that waits for a sync, which must end by `by_s`."""
 
     held: Held
@@ -116,6 +117,7 @@ class Store(Index):
         self.rations = Rations(host, self.jobs, on_ground=on_ground)
         self._late = LatePieces(host, self.rations)
         self.account = DiskAccount(host)
+        self.staging = Staging(host)
         self.used_mb = 0.0
         self._found: list[Held] = []
         self.expiry_clock: Callable[[], float] = host.now
@@ -157,7 +159,7 @@ class Store(Index):
     def take(
         self,
         piece: Piece,
-        data: bytes,
+        data: bytes | StagedPiece,
         source: str,
         source_route: SourceRoute | None = None,
         closes_s: float = math.inf,
@@ -172,30 +174,36 @@ class Store(Index):
         None is also returned, and nothing is written, if the piece is not as it was made, is over its ration, or has no
         room on a station's disk.
         """
-        write = self._write(piece, data, source, source_route, closes_s, relayed_from)
-        return write.held if write and self._commit([write]) else None
+        write = self.write(piece, data, source, source_route, closes_s, relayed_from)
+        return write.held if write and self.commit([write]) else None
 
-    def take_all(self, pieces: Iterable[tuple[Piece, bytes, str]]) -> list[Held]:
+    def take_all(self, pieces: Iterable[tuple[Piece, bytes | StagedPiece, str]]) -> list[Held]:
         """Write pieces from other stations with one sync, as `take` does one, and return those that are now held.
 
         Each comes with its bytes and its source. Those that are here already are passed over.
         """
         new = (one for one in pieces if one[0].index not in self.pieces(one[0].output))
-        return self._commit([write for one in new if (write := self._write(*one))])
+        return self.commit([write for one in new if (write := self.write(*one))])
 
-    def _write(
+    def write(
         self,
         piece: Piece,
-        data: bytes,
+        data: bytes | StagedPiece,
         source: str,
         source_route: SourceRoute | None = None,
         closes_s: float = math.inf,
         relayed_from: tuple[str, float] | None = None,
-    ) -> _Write | None:
-        if not self._admits(piece, data, source, is_to_keep=source_route is None):
-            return None
+    ) -> Write | None:
+        """Begin to `take` a piece. It must be given to `commit` before anything else is done but more writes."""
         host = self._host
-        by_s, work = host.store_deadline_s(closes_s), Countdown(host, 0, min(host.now(), closes_s))
+        if isinstance(data, StagedPiece):
+            sums, work = Sums(*data.staged.sums()), data.waited
+            by_s = host.store_deadline_s(math.inf) - (host.now() - work.start_s)
+        else:
+            sums, work, by_s = Sums.of(data), Countdown(host, 0, min(host.now(), closes_s)), math.inf
+        by_s = min(by_s, host.store_deadline_s(closes_s))
+        if not self._admits(piece, sums, source, is_to_keep=source_route is None):
+            return None
         if self.awaits(piece):
             # It is held from this moment, unless it has lain unread until its contact is over. Nobody is told until a
             # restart would find it too, however long that takes.
@@ -203,19 +211,17 @@ class Store(Index):
                 return None
             self._index(held := self._late.hand_back(piece))
             held.seen(source, came_s)
-            return _Write(held, source, work, by_s, closes_s, is_new=False, durable_s=came_s)
-        charge = self._charge_for(piece, len(data), source, source_route)
+            return Write(held, source, work, by_s, closes_s, is_new=False, durable_s=came_s)
+        charge = self._charge_for(piece, sums.size_bytes, source, source_route)
         if not self.rations.allows(source, piece.output.job, charge):
             return None
         if self._on_ground and not self.account.take(charge.disk_bytes):
             return None
-        is_new = (
-            piece.index not in self.pieces(piece.output) and (piece.output, piece.index) not in self._aside
-        )
+        is_new = self.is_new(piece)
         held = self._put(piece, data, source_route, source, relayed_from, charge)
-        return _Write(held, source, work, by_s, closes_s, is_new)
+        return Write(held, source, work, by_s, closes_s, is_new)
 
-    def _commit(self, writes: Sequence[_Write]) -> list[Held]:
+    def commit(self, writes: Sequence[Write]) -> list[Held]:
         """Sync `writes`, and return the pieces that are held. Those that are new and too late are not."""
         if not writes:
             return []
@@ -233,7 +239,7 @@ class Store(Index):
             self._take_back(late)
         return taken
 
-    def _take_back(self, late: Sequence[_Write]) -> None:
+    def _take_back(self, late: Sequence[Write]) -> None:
         for write in late:
             self._unindex(write.held)
             if self._on_ground:
@@ -248,6 +254,10 @@ class Store(Index):
         else:
             log_overrun(host.log, host.name, host.now() - work.start_s, jobs, "store")
 
+    def is_new(self, piece: Piece) -> bool:
+        """Return whether `piece` is neither held nor set aside."""
+        return piece.index not in self.pieces(piece.output) and (piece.output, piece.index) not in self._aside
+
     def awaits(self, piece: Piece) -> bool:
         """Return whether `piece` was written too slowly, and is durable already if it comes again."""
         return self._late.has(piece)
@@ -256,20 +266,19 @@ class Store(Index):
         """Return the jobs of the pieces that the store `awaits`."""
         return self._late.jobs()
 
-    def _admits(self, piece: Piece, data: bytes, source: str, *, is_to_keep: bool) -> bool:
-        if not is_intact(piece, data):
+    def _admits(self, piece: Piece, sums: Sums, source: str, *, is_to_keep: bool) -> bool:
+        if sums.crc32c != piece.crc32c:
             return False
-        output, place = piece.output, (piece.output, piece.index)
-        is_known = output in self._verified or piece.index in self.pieces(output) or place in self._aside
-        must_verify = is_to_keep or is_known
-        if not matches_digest(piece, data) or (must_verify and not is_genuine(piece, self._host.maker_keys)):
+        output = piece.output
+        must_verify = is_to_keep or output in self._verified or not self.is_new(piece)
+        if not sums.are_proven_by(piece) or (must_verify and not is_genuine(piece, self._host.maker_keys)):
             self._host.reject("store", source, _FORGED)
             return False
         if must_verify:
             self.verify(output)
         # A maker that has been taken over may sign two versions. The one that came first stays.
         held = self.pieces(output).get(piece.index)
-        return held is None or matches_digest(held.piece, data)
+        return held is None or sums.are_proven_by(held.piece)
 
     def verify(self, output: Output) -> None:
         """Check the pieces of `output` that were taken on trust, and release those that their maker has not signed."""
@@ -495,7 +504,7 @@ class Store(Index):
     def _put(
         self,
         piece: Piece,
-        data: bytes,
+        data: bytes | StagedPiece,
         source_route: SourceRoute | None,
         source: str = "",
         relayed_from: tuple[str, float] | None = None,
@@ -506,7 +515,7 @@ class Store(Index):
             self._serial += 1
             held = Held(str(self._serial), piece, False, [])
             self._index(held)
-        held.seen(source, self._host.now())
+        held.seen(source, data.waited.start_s if isinstance(data, StagedPiece) else self._host.now())
         self.rations.remove(held.charge)
         self.rations.add(charge)
         held.relayed_from, held.charge = relayed_from, charge
@@ -517,7 +526,10 @@ class Store(Index):
             others = [old for old in held.source_routes if old.destination != source_route.destination]
             held.source_routes = [*others, source_route]
         # A piece that is here already is written again, because its old bytes may have gone bad unnoticed.
-        self._disk.put(PIECES, held.key, codec.encode(held), data)
+        if isinstance(data, StagedPiece):
+            data.staged.put(PIECES, held.key, codec.encode(held))
+        else:
+            self._disk.put(PIECES, held.key, codec.encode(held), data)
         return held
 
     def _index(self, held: Held) -> None:

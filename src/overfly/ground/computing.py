@@ -156,10 +156,8 @@ class ComputingStation(StationCore, Worker):
         """Take even an ended job's pieces, which a satellite would otherwise try to bring to another station."""
         return True
 
-    def receive(self, peer: str, bundle: Bundle) -> None:
-        super().receive(peer, bundle)
-        if isinstance(bundle, DataBundle):
-            self._pass_on(bundle)
+    def has_brought(self, bundle: DataBundle) -> None:
+        self._pass_on(bundle)
 
     def arrived(self, held: Held) -> None:
         Worker.arrived(self, held)

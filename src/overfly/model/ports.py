@@ -106,6 +106,22 @@ class Countdown:
         self._clock.at(end_s, lambda: self.when_over(callback) if self.end_s > end_s else callback())
 
 
+class Staged(Protocol):
+    """Data that a disk is summing and making durable beside the node's loop. It is no blob until it is `put`."""
+
+    @property
+    def is_done(self) -> bool: ...
+
+    def sums(self) -> tuple[int, int, bytes]:
+        """Wait until that is done, and return the data's size, its CRC32C and its SHA-256."""
+
+    def put(self, bucket: str, key: str, label: bytes) -> None:
+        """Make a blob of the data, as `Disk.put` does. It needs a sync like any other."""
+
+    def discard(self) -> None:
+        """Free the room of the data, unless it has been put."""
+
+
 class Disk(Protocol):
     """Labelled blobs in named buckets. Reads see earlier writes; a crash keeps only what was synced.
 
@@ -115,6 +131,9 @@ class Disk(Protocol):
     """
 
     def put(self, bucket: str, key: str, label: bytes, data: bytes) -> None: ...
+
+    def stage(self, data: bytes, on_done: Callable[[], None]) -> Staged | None:
+        """Begin to write `data`, and call `on_done` later. Return None if it had better be `put`."""
 
     def relabel(self, bucket: str, key: str, label: bytes) -> None: ...
 
@@ -254,6 +273,9 @@ class Node(Protocol):
     """
 
     def link_up(self, contact: Contact) -> None: ...
+
+    def finish_receiving(self) -> None:
+        """Store or refuse all the pieces that have come, since a contact is about to end."""
 
     def link_down(
         self, contact: Contact, unsent: Sequence[ControlBundle | DataBundle], *, broken: bool

@@ -22,9 +22,14 @@ def sync_folder(folder: Path) -> None:
         os.close(descriptor)
 
 
+def draft_of(path: Path) -> Path:
+    """Return the file that `write_durably` leaves if it is cut short."""
+    return path.with_name(path.name + ".new")
+
+
 def write_durably(path: Path, data: bytes) -> None:
     """Replace a file atomically, so that a crash leaves the old or the new one. Only its owner can read it."""
-    draft = path.with_name(path.name + ".new")
+    draft = draft_of(path)
     with os.fdopen(os.open(draft, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "wb") as file:
         file.write(data)
         file.flush()

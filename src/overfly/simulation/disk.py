@@ -2,11 +2,11 @@
 
 from bisect import bisect_left, bisect_right, insort
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from random import Random
 
 from overfly.model.inventory import Damaged, Inventory, Row, damage_row
-from overfly.model.ports import PARTS, PIECES, PRODUCTS
+from overfly.model.ports import PARTS, PIECES, PRODUCTS, Staged
 
 _Blob = tuple[bytes, bytes]
 
@@ -24,6 +24,9 @@ class MemoryDisk:
         if key not in blobs and bucket in self._in_order:
             insort(self._in_order[bucket], key)
         blobs[key] = label, data
+
+    def stage(self, data: bytes, on_done: Callable[[], None]) -> Staged | None:
+        return None
 
     def relabel(self, bucket: str, key: str, label: bytes) -> None:
         self.put(bucket, key, label, self._buckets[bucket][key][1])

@@ -297,6 +297,7 @@ class Radios:
     def _report_down(self, end: End, *, broken: bool) -> None:
         if end.reported_down:
             return
+        end.machine.core.finish_receiving()
         end.reported_down = True
         ends = self._ends[end.machine.name]
         if ends.get(end.contact.peer) is end:

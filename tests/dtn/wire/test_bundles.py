@@ -56,6 +56,16 @@ def test_a_data_bundle_is_laid_out_as_rfc_9171_says() -> None:
     assert forge(blocks) == data
 
 
+@pytest.mark.parametrize("size_bytes", [0xFFFF, 0x10000, 300_000])
+def test_a_long_payload_is_framed_as_any_other_and_every_byte_around_it_is_checked(size_bytes: int) -> None:
+    data = encode(data_bundle(data=b"p" * size_bytes))
+    assert forge(cbor2.loads(data)) == data
+    first = data.index(b"ppp")
+    for place in (*range(first - 10, first + 1), *range(len(data) - 7, len(data))):
+        with pytest.raises(WireError):
+            decode(data[:place] + bytes([data[place] ^ 2]) + data[place + 1 :])
+
+
 def test_a_signal_is_administrative_record_13_with_runs() -> None:
     primary, payload = cbor2.loads(encode(CustodySignal((4, 5, 6, 9), (7,))))
     assert primary[1] & 0x02

@@ -26,12 +26,13 @@ def promise(): os.write(1, b"promise")
 """
 
 
-def moments(root: Path, script: str) -> Iterator[tuple[str, set[Path]]]:
+def moments(root: Path, script: str, *options: str) -> Iterator[tuple[str, set[Path]]]:
     """Each step of the script, with the files and the names that are not durable as it begins."""
     trace = root.with_name("trace")
     command = [
         "strace",
         "-y",
+        *options,
         "-o",
         trace,
         "-e",
@@ -105,6 +106,24 @@ for _ in range(2):
     before_rows = [at_risk for step, at_risk in seen if step == "write disk.sqlite-wal"]
     assert before_rows and not any(path.parent.name == "blobs" for at_risk in before_rows for path in at_risk)
     assert [at_risk for step, at_risk in seen if step == "unlink blobs"] == [set()]
+
+
+def test_a_staged_file_is_durable_before_its_row_is_written(root: Path) -> None:
+    script = """
+import asyncio
+async def main():
+    for key in "abc":
+        disk.stage(bytes(LARGE_BYTES + 1), lambda: None).put("pieces", key, b"")
+        disk.sync()
+        promise()
+disk = SqliteDisk(folder)
+asyncio.run(main())
+"""
+    seen = list(moments(root, script, "--follow-forks"))
+    assert sum(step.endswith(".new") for step, _ in seen) == 3
+    before_rows = [at_risk for step, at_risk in seen if step == "write disk.sqlite-wal"]
+    assert before_rows and not any(path.parent.name == "blobs" for at_risk in before_rows for path in at_risk)
+    assert [at_risk for step, at_risk in seen if step == "promise"] == 3 * [set()]
 
 
 def test_a_file_is_durable_under_its_name_when_write_durably_returns(root: Path) -> None:

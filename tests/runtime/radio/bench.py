@@ -87,6 +87,9 @@ class Listener:
     def link_up(self, contact: Contact) -> None:
         self.transcript.append((round(self._clock.now()), "hail" if contact.is_hail else "up"))
 
+    def finish_receiving(self) -> None:
+        pass
+
     def link_down(
         self, contact: Contact, unsent: Sequence[ControlBundle | DataBundle], *, broken: bool
     ) -> None:

@@ -454,3 +454,24 @@ async def test_a_cancelled_contact_stays_off_through_new_orbits_until_it_is_resu
     b.radio.resume(contact)
     await bench.run_to(90)
     assert a.transcript[-1][1] == b.transcript[-1][1] == "up"
+
+
+async def until(bench: Bench, condition: Callable[[], object]) -> None:
+    while not condition():
+        await bench.settle()
+
+
+@on_bench((10, 100))
+async def test_a_signal_overtakes_the_pieces_that_wait_for_a_slow_peer(bench: Bench) -> None:
+    a, b = await bench.pair()
+    await bench.run_to(11)
+    bench.tap.flowing.clear()
+    for sequence in range(12):
+        a.radio.transmit(B, data_bundle(sequence, size_mb=1, data=bytes(4_000_000)))
+    await bench.run_to(13)
+    a.radio.transmit(B, signal := CustodySignal((7,)))
+    bench.tap.flowing.set()
+    await until(bench, lambda: len(b.received) == 13)
+    came = [bundle for _, bundle in b.received]
+    assert came.index(signal) < 12
+    assert [bundle.sequence for bundle in came if isinstance(bundle, DataBundle)] == list(range(12))

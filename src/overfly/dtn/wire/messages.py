@@ -62,12 +62,20 @@ class Init(Struct, gc=False):
 class Segment(Struct, gc=False):
     flags: int
     transfer: int
-    data: bytes
+    data: bytes | memoryview
 
     def pack(self) -> bytes:
         head = _SEGMENT.pack(Type.XFER_SEGMENT, self.flags, self.transfer)
         extensions = _U32.pack(0) if self.flags & START else b""
         return b"".join((head, extensions, _U64.pack(len(self.data)), self.data))
+
+
+class SegmentHead(Struct, gc=False):
+    """A segment as it is read. Its data follows, and is taken as it comes."""
+
+    flags: int
+    transfer: int
+    length: int
 
 
 class Ack(Struct, gc=False):
@@ -104,7 +112,7 @@ class Reject(Struct, gc=False):
         return _PAIR.pack(Type.MSG_REJECT, self.reason, self.rejected_type)
 
 
-Message = Init | Segment | Ack | Refuse | Keepalive | Term | Reject
+Message = Init | SegmentHead | Ack | Refuse | Keepalive | Term | Reject
 
 _INIT = struct.Struct("!BHQQH")
 _SEGMENT = struct.Struct("!BBQ")
@@ -122,8 +130,8 @@ _FIXED: dict[int, tuple[struct.Struct, type[Message]]] = {
 }
 
 
-def take_message(buffer: bytearray) -> Message | None:
-    """Remove the first message from `buffer` and return it, or return None if it has not fully arrived.
+def first_message(buffer: memoryview) -> tuple[Message, int] | None:
+    """Return the first message in `buffer` and its size, or None if it has not fully arrived.
 
     The caller must have checked that the first byte is a known message type.
     """
@@ -138,11 +146,10 @@ def take_message(buffer: bytearray) -> Message | None:
             message, size = kind(*layout.unpack_from(buffer)[1:]), layout.size
     except (struct.error, EOFError):
         return None
-    del buffer[:size]
-    return message
+    return message, size
 
 
-def _segment(buffer: bytearray) -> tuple[Segment, int]:
+def _segment(buffer: memoryview) -> tuple[SegmentHead, int]:
     _, flags, transfer = _SEGMENT.unpack_from(buffer)
     offset = _SEGMENT.size
     if flags & START:
@@ -150,18 +157,17 @@ def _segment(buffer: bytearray) -> tuple[Segment, int]:
     (length,) = _U64.unpack_from(buffer, offset)
     if length > SEGMENT_MRU:
         raise WireError(f"XFER_SEGMENT: {length} bytes, but a segment may have {SEGMENT_MRU}")
-    offset += _U64.size
-    return Segment(flags, transfer, _slice(buffer, offset, length)), offset + length
+    return SegmentHead(flags, transfer, length), offset + _U64.size
 
 
-def _init(buffer: bytearray) -> tuple[Init, int]:
+def _init(buffer: memoryview) -> tuple[Init, int]:
     _, _, segment_mru, transfer_mru, length = _INIT.unpack_from(buffer)
     node_id = _slice(buffer, _INIT.size, length).decode(errors="replace")
     proof, size = _extension(buffer, _INIT.size + length, "SESS_INIT", known=_PROOF)
     return Init(segment_mru, transfer_mru, node_id, proof), size
 
 
-def _extension(buffer: bytearray, offset: int, place: str, known: int) -> tuple[bytes, int]:
+def _extension(buffer: memoryview, offset: int, place: str, known: int) -> tuple[bytes, int]:
     """Parse the extension items at `offset`, and return the value of item type `known` and the offset after them.
 
     The value is empty if there is no such item. An unknown item that is marked critical raises `WireError`.
@@ -183,7 +189,7 @@ def _extension(buffer: bytearray, offset: int, place: str, known: int) -> tuple[
     return value, offset + len(items)
 
 
-def _slice(buffer: bytearray, offset: int, length: int) -> bytes:
+def _slice(buffer: memoryview, offset: int, length: int) -> bytes:
     if len(buffer) < offset + length:
         raise EOFError
     return bytes(buffer[offset : offset + length])

@@ -15,6 +15,7 @@
   and does not verify them.
 """
 
+import io
 from collections import deque
 from enum import IntEnum, auto
 
@@ -22,9 +23,22 @@ from msgspec import Struct
 
 from overfly.dtn.wire import messages
 from overfly.dtn.wire.errors import Untrusted, WireError
-from overfly.dtn.wire.messages import END, START, Ack, Init, Reason, Refuse, Reject, Segment, Term, Type
+from overfly.dtn.wire.messages import (
+    END,
+    START,
+    Ack,
+    Init,
+    Reason,
+    Refuse,
+    Reject,
+    Segment,
+    SegmentHead,
+    Term,
+    Type,
+)
 
-_SEGMENT_BYTES = 1 << 18
+_SEGMENT_BYTES = 1 << 20
+_NOTHING = memoryview(b"")
 _MIN_SEGMENT_MRU = 64
 _MAX_UNSENT = 200_000
 """How many acknowledgements may wait for a peer that sends and does not read."""
@@ -78,14 +92,17 @@ class Session:
         self._header = messages.CONTACT_HEADER.pack(messages.MAGIC, messages.VERSION, messages.CAN_TLS * tls)
         self._ours = Init(messages.SEGMENT_MRU, transfer_mru, node_id)
         self._theirs = Init(0, 0, "")
-        self._inbox = bytearray()
+        self._inbox = _NOTHING
+        """What has come and is not read yet. Between calls that is at most the head of one message."""
         self._outbox: list[bytes] = [self._header] if active else []
         self._next_transfer = 0
         self._leaving: deque[tuple[int, bytes]] = deque()
         self._left_bytes = 0
         self._unacknowledged: dict[int, int] = {}
         self._arriving: int | None = None
-        self._arrived = bytearray()
+        self._arrived = io.BytesIO()
+        self._segment: SegmentHead | None = None
+        """The segment whose data is coming, with the length that is still to come."""
 
     @property
     def is_between_bundles(self) -> bool:
@@ -97,20 +114,26 @@ class Session:
         return bool(self._outbox or self._leaving)
 
     def receive_data(self, data: bytes) -> None:
-        if self.state is not State.CLOSED:
-            self._inbox += data
+        if data and self.state is not State.CLOSED:
+            self._inbox = memoryview(b"".join((self._inbox, data)) if self._inbox else data)
 
     def next_event(self) -> Event | None:
         try:
             if self.state is State.HEADERS:
                 self._on_header()
             while self._inbox and self.state in _EXPECTED:
-                if (kind := self._inbox[0]) not in _EXPECTED[self.state]:
+                event: Event | None
+                if self._segment is not None:
+                    event = self._on_data(self._segment)
+                elif (kind := self._inbox[0]) not in _EXPECTED[self.state]:
                     self._outbox.append(Reject(_UNEXPECTED if kind in _KNOWN else _TYPE_UNKNOWN, kind).pack())
                     raise WireError(f"TCPCL: message type {kind} while {self.state.name}")
-                if (message := messages.take_message(self._inbox)) is None:
+                elif (first := messages.first_message(self._inbox)) is None:
                     break
-                if (event := self._on_message(message)) is not None:
+                else:
+                    self._inbox = self._inbox[first[1] :] or _NOTHING
+                    event = self._on_message(first[0])
+                if event is not None:
                     return event
         except WireError:
             self.terminate(Reason.CONTACT_FAILURE)
@@ -119,8 +142,7 @@ class Session:
 
     def take_unread(self) -> bytes:
         assert self.state is State.SECURING
-        unread = bytes(self._inbox)
-        self._inbox.clear()
+        unread, self._inbox = bytes(self._inbox), _NOTHING
         return unread
 
     def secured(self) -> None:
@@ -165,7 +187,7 @@ class Session:
             start = self._left_bytes
             end = start + min(_SEGMENT_BYTES, self._theirs.segment_mru)
             flags = (START if start == 0 else 0) | (END if end >= len(bundle) else 0)
-            self._outbox.append(Segment(flags, transfer, bundle[start:end]).pack())
+            self._outbox.append(Segment(flags, transfer, memoryview(bundle)[start:end]).pack())
             self._left_bytes = 0 if flags & END else end
             if flags & END:
                 self._leaving.popleft()
@@ -179,7 +201,7 @@ class Session:
         if len(self._inbox) < len(self._header):
             return
         _, version, flags = messages.CONTACT_HEADER.unpack_from(self._inbox)
-        del self._inbox[: len(self._header)]
+        self._inbox = self._inbox[len(self._header) :]
         self.state = State.GREETING
         if not self.active:
             self._outbox.append(self._header)
@@ -200,7 +222,7 @@ class Session:
 
     def _on_message(self, message: messages.Message) -> Event | None:
         match message:
-            case Segment():
+            case SegmentHead():
                 return self._on_segment(message)
             case Ack():
                 return self._on_ack(message)
@@ -218,24 +240,27 @@ class Session:
                 raise WireError(f"TCPCL: the peer answered {message}")
         return None
 
-    def _on_segment(self, segment: Segment) -> Received | None:
+    def _on_segment(self, segment: SegmentHead) -> Received | None:
         if self._arriving != (None if segment.flags & START else segment.transfer):
             raise WireError(f"XFER_SEGMENT: transfer {segment.transfer} is out of turn")
-        length = len(self._arrived) + len(segment.data)
-        if length > self._ours.transfer_mru:
+        if self._arrived.tell() + segment.length > self._ours.transfer_mru:
             raise WireError(f"XFER_SEGMENT: a transfer may have {self._ours.transfer_mru} bytes")
         if len(self._outbox) > _MAX_UNSENT:
             raise WireError("XFER_SEGMENT: the peer reads no acknowledgements")
-        self._outbox.append(Ack(segment.flags, segment.transfer, length).pack())
-        if segment.flags & START and segment.flags & END:
-            return Received(segment.data)
-        if not segment.flags & END:
-            self._arriving = segment.transfer
-            self._arrived += segment.data
+        self._arriving, self._segment = segment.transfer, segment
+        return self._on_data(segment)
+
+    def _on_data(self, segment: SegmentHead) -> Received | None:
+        """Take what has come of a segment's data. This is the only copy that the session makes of it."""
+        data, self._inbox = self._inbox[: segment.length], self._inbox[segment.length :] or _NOTHING
+        segment.length -= self._arrived.write(data)
+        if segment.length:
             return None
-        bundle = b"".join((self._arrived, segment.data))
-        self._arriving = None
-        self._arrived.clear()
+        self._segment = None
+        self._outbox.append(Ack(segment.flags, segment.transfer, self._arrived.tell()).pack())
+        if not segment.flags & END:
+            return None
+        bundle, self._arriving, self._arrived = self._arrived.getvalue(), None, io.BytesIO()
         return Received(bundle)
 
     def _on_ack(self, ack: Ack) -> Acknowledged:

@@ -5,10 +5,13 @@ back to life. One that has waited out a pause or a lag is therefore dropped, or 
 """
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from itertools import compress
 
+from msgspec.structs import replace
+
+from overfly.dtn.staging import StagedPiece
 from overfly.dtn.store import Store
 from overfly.ground.network import messages as msg
 from overfly.ground.products.transfer import PUSH_AGAIN_BYTES, PieceTransfer
@@ -123,10 +126,18 @@ class PieceIntake:
             self._store_forwarded(run)
 
     def _store_forwarded(self, forwards: list[msg.Forward]) -> None:
-        taken = self._store.take_all((one.piece, one.data, one.station) for one in forwards)
+        self._store_all([(one, one.data) for one in forwards if not self._stage(one)])
+
+    def _stage(self, forward: msg.Forward) -> bool:
+        store, piece = self._store, forward.piece
+        is_wanted = piece.index not in store.pieces(piece.output) and not store.awaits(piece)
+        return is_wanted and store.staging.add(forward.data, replace(forward, data=b""), self._store_all)
+
+    def _store_all(self, pieces: Sequence[tuple[msg.Forward, bytes | StagedPiece]]) -> None:
+        taken = self._store.take_all((one.piece, data, one.station) for one, data in pieces)
         for output in dict.fromkeys(held.piece.output for held in taken):
             self._on_stored(output)
-        for run in _by_source(one for one in forwards if self._store.awaits(one.piece)):
+        for run in _by_source(one for one, _ in pieces if self._store.awaits(one.piece)):
             self._transfer.fetch_again(run)
 
 

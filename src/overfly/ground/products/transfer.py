@@ -1,6 +1,6 @@
 """Moves the pieces of a product from the stations that received them to its sites, in no reserved slot.
 
-A station *offers* what it has, and a site fetches what it lacks, one batch at a time from each station. So nothing can
+A station *offers* what it has, and a site fetches what it lacks, a batch at a time from each station. So nothing can
 queue gigabytes for a slow site, and a slow disk is synced once for each batch. Bytes that are too few for that are sent
 in place of the offer, to save a round trip.
 
@@ -8,7 +8,7 @@ None of this is confirmed. `lone.py` sees to the pieces that it leaves at one st
 """
 
 import math
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from itertools import groupby, islice
@@ -20,7 +20,7 @@ from overfly.ground.network import messages as msg
 from overfly.ground.network.calls import Calls
 from overfly.model import codec
 from overfly.model.fleets.fleet import Fleet
-from overfly.model.future import spawn
+from overfly.model.future import Future, spawn
 from overfly.model.inputs.decoding import UNDECODABLE
 from overfly.model.jobs.job import Answer
 from overfly.model.jobs.plan import Output
@@ -32,6 +32,8 @@ PUSH_AGAIN_BYTES = 64 * 1024
 """More of an output than this is sent unasked only once, and then offered. Repeats would choke a slow network."""
 BATCH_PIECES, BATCH_BYTES = 64, 256_000
 """A batch has at most so many pieces of one output, and no more bytes unless it is a single piece."""
+AHEAD_PIECES, AHEAD_BYTES = 2, 10_000_000
+"""Of pieces that are each a batch, so many more are asked for meanwhile, so that both stations work at once."""
 MAX_OFFERED = 400_000
 """How many of one station's offered pieces are remembered: twice what a job may have. It offers the rest again."""
 
@@ -172,6 +174,7 @@ class PieceTransfer:
                 output = next(iter(queue.lone))
                 wanted = self._lacking(output, queue.lone.pop(output))
                 code = await self._fetch(station, msg.FetchLone, output, wanted)
+                self._store.staging.finish()
                 self._confirm(station, output, wanted)
             else:
                 code = await self._fetch(station, msg.FetchPieces, *queue.next_run())
@@ -185,17 +188,27 @@ class PieceTransfer:
         pieces: tuple[int, ...],
     ) -> int:
         """Fetch those of some pieces that are not here, in batches, and return the code of the last answer."""
-        while pieces := self._lacking(output, pieces):
-            answer = await self._calls.ask_for_data(
-                station, PATIENCE_WALL_S, math.inf, kind, output, pieces[:BATCH_PIECES]
-            )
+        coming: deque[Future[Answer]] = deque()
+        ahead = 0
+
+        def ask(wanted: tuple[int, ...]) -> None:
+            coming.append(self._calls.ask_for_data(station, PATIENCE_WALL_S, math.inf, kind, output, wanted))
+
+        while pieces := (pieces if coming else self._lacking(output, pieces)):
+            if not coming:
+                ask(pieces[: 1 if ahead else BATCH_PIECES])
+            for index in pieces[len(coming) : 1 + ahead]:
+                ask((index,))
+            answer = await coming.popleft()
             try:
                 batch = _decode_batch(answer.body) if answer.body else []
             except UNDECODABLE:
                 self._host.reject("terrestrial", station, "its pieces cannot be read")
                 batch = []
-            if not batch:
+            if not batch and not (ahead and answer.code == 404):
                 return answer.code
             self._take(station, *filter(None, batch[:BATCH_PIECES]))
-            pieces = pieces[len(batch) :]
+            pieces = pieces[1 if ahead else len(batch) :]
+            if batch and len(batch[0]) > BATCH_BYTES:
+                ahead = min(AHEAD_PIECES, AHEAD_BYTES // len(batch[0]))
         return 200

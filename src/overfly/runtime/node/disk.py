@@ -25,6 +25,7 @@ import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing, nullcontext, suppress
+from functools import cached_property
 from itertools import islice
 from pathlib import Path
 from typing import Literal, NoReturn
@@ -55,6 +56,7 @@ from overfly.runtime.node.database import (
     verified_row,
 )
 from overfly.runtime.node.salvage import room_mb, salvage
+from overfly.runtime.node.staged_file import WRITERS, StagedFile, has_ample_room
 from overfly.runtime.node.stored_inventory import StoredInventory
 
 LARGE_BYTES = 256 * 1024
@@ -153,19 +155,30 @@ class SqliteDisk:
         self._structure = _StructureCheck(folder, self._prefix if named is None else None)
         self._store_large_inventory()
 
-    def put(self, bucket: str, key: str, label: bytes, data: bytes) -> None:
-        file = None
-        if len(data) > LARGE_BYTES:
-            file = self._prefix + secrets.token_hex(12)
+    def put(self, bucket: str, key: str, label: bytes, data: bytes | Path) -> None:
+        """Write a blob. A path is that of a staged file, which is durable already."""
+        if not isinstance(data, Path) and len(data) > LARGE_BYTES:
             with self._guard:
-                write_durably(self._files / file, data)
+                write_durably(path := self._new_file(), data)
+            data = path
+        file, inline = (data.name, None) if isinstance(data, Path) else (None, data)
         row = Row.of(bucket, key, label, file)
         with self._guard:
             self._forget(bucket, key)
-            self._db.execute(
-                "INSERT OR REPLACE INTO blobs VALUES (?, ?, ?, ?, ?, ?)", (*row, None if file else data)
-            )
+            self._db.execute("INSERT OR REPLACE INTO blobs VALUES (?, ?, ?, ?, ?, ?)", (*row, inline))
             self._enter(row)
+
+    def stage(self, data: bytes, on_done: Callable[[], None]) -> StagedFile | None:
+        if len(data) <= LARGE_BYTES or not has_ample_room(self._files, len(data)):
+            return None
+        return StagedFile(self._writers, self._new_file(), data, self.put, on_done)
+
+    @cached_property
+    def _writers(self) -> ThreadPoolExecutor:
+        return ThreadPoolExecutor(WRITERS)
+
+    def _new_file(self) -> Path:
+        return self._files / (self._prefix + secrets.token_hex(12))
 
     def relabel(self, bucket: str, key: str, label: bytes) -> None:
         self._rewrite(bucket, key, bucket, key, label)

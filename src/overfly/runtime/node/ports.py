@@ -1,7 +1,6 @@
 """The ports of `model/ports.py`, implemented on a real clock, disk, radio and network."""
 
 import asyncio
-import ctypes
 import math
 import os
 import sqlite3
@@ -13,6 +12,7 @@ from contextlib import contextmanager
 from functools import partial
 from typing import Any, NoReturn
 
+from overfly.aio.large_blocks import give_back_large_blocks
 from overfly.contacts.notices import COMMITTED, NoticeFile
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.products.objects import owner_of
@@ -250,22 +250,12 @@ class SatelliteProcessHost(ProcessHost):
         self.computer = OnBoardComputer(self, deployment.fleet, deployment.variation, self.true_orbits)
 
 
-def _give_back_large_blocks() -> None:
-    """Have the C library return each block of a megabyte or more to the system when it is freed.
-
-    It would otherwise keep the room of the pieces that have passed through, which small objects then split up.
-    """
-    mmap_threshold = -3  # The number of this setting, in glibc's malloc.h.
-    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
-        mallopt(mmap_threshold, 1 << 20)
-
-
 class StationProcessHost(ProcessHost):
     witness: Witness
 
     def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan, steps: PlugIns) -> None:
         super().__init__(deployment, name, contacts)
-        _give_back_large_blocks()
+        give_back_large_blocks()
         self.plug_ins = steps
         self.computer = OnBoardComputer(
             self, deployment.fleet, deployment.variation, self.true_orbits, apart=True

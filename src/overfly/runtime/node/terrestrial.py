@@ -22,6 +22,7 @@ from functools import partial
 
 from overfly.aio.duties import start_duty
 from overfly.aio.frames import LENGTH_BYTES, frame, read_frame
+from overfly.aio.large_blocks import note_block
 from overfly.aio.rpc import Streams
 from overfly.model import codec
 from overfly.model.timeouts import CALL_WALL_S, FROZEN_WALL_S, POLL_WALL_S, SILENT_WALL_S
@@ -67,6 +68,7 @@ class _Peer:
 def _write(writer: asyncio.StreamWriter, message: bytes) -> None:
     """Write a message a little at a time, since TLS copies each write and keeps buffers as large as the largest."""
     length = len(message).to_bytes(LENGTH_BYTES)
+    note_block(len(message))
     for start in range(0, max(len(message), 1), LONG_BYTES):
         if not writer.is_closing():
             writer.write((b"" if start else length) + message[start : start + LONG_BYTES])
@@ -206,6 +208,7 @@ class Terrestrial:
                 return await reader.readexactly(left)
             if not self._may_gather(sender, reader, left):
                 return None
+            note_block(left)
             while left and (chunk := await reader.read(left)):
                 chunks.append(chunk)
                 left -= len(chunk)

@@ -20,6 +20,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from overfly.aio.duties import start_duty
+from overfly.aio.large_blocks import note_block
 from overfly.dtn.pacing import Pacer
 from overfly.dtn.preview_pacing import PreviewPacer, counted_bytes, with_previews
 from overfly.dtn.wire.bundles import node_id, overhead_bytes
@@ -34,6 +35,11 @@ from overfly.model.messaging.messages import SKEW_S
 from overfly.model.messaging.real_sizes import WAITING_BYTES, bundle_bytes
 from overfly.runtime.radio.connection import Connection
 from overfly.runtime.radio.context import RadioContext, tell
+
+_NOT_SENT = -1
+"""The transfer id of a bundle that the session would not take."""
+_TURN_BYTES = 1 << 18
+"""After a piece that is larger, the loop turns. A peer that keeps up would otherwise have it for a whole pass."""
 
 
 class Phase(Enum):
@@ -79,7 +85,10 @@ class Link:
         They are encoded on being queued, because the pacer needs their sizes.
         """
         self._encoded_bytes = 0
-        self._due: deque[Bundle] = deque()
+        self._due_control: deque[ControlBundle | CustodySignal] = deque()
+        self._due_pieces: deque[DataBundle] = deque()
+        """What has had its airtime, and waits for the socket. Pieces go last, since gigabytes may wait here."""
+        self._has_had_its_turn = False
         self._in_flight: dict[int, Bundle] = {}
         self._early: list[bytes] = []
         self._reassembly = Reassembly(bundle_bytes(radio.fleet.settings))
@@ -184,10 +193,11 @@ class Link:
         """End the contact, and report `link_down` and the unsent bundles to the core, unless already reported."""
         if self.phase is Phase.OVER:
             return
+        tell(self._radio.core.finish_receiving)
         self.phase = Phase.OVER
         self._drop_connection()
         if not self._reported:
-            taken = (*self._in_flight.values(), *self._due)
+            taken = (*self._in_flight.values(), *self._due_control, *self._due_pieces)
             unsent: list[ControlBundle | DataBundle] = [b for b in taken if not isinstance(b, CustodySignal)]
             tell(
                 self._radio.core.link_down, self._as_told, unsent + self._pacer.unsent(), broken=self._broken
@@ -257,6 +267,7 @@ class Link:
         if self.phase is Phase.WAITING:
             self._early.append(data)  # The peer's timer for the window's start fired before ours.
         elif self.phase is Phase.UP and self._clock.now() <= self.contact.end_s + SKEW_S and not self._dark():
+            note_block(len(data))
             try:
                 bundle = self._radio.codec.receive(data, self._reassembly)
             except Unroutable as error:
@@ -279,35 +290,56 @@ class Link:
             self._lose(broken=True)
             return
         self._allow_for_pause()
-        self._due += (crossed := self._pacer.take(now_s, self._timeouts.burst_s))
+        for bundle in (crossed := self._pacer.take(now_s, self._timeouts.burst_s)):
+            if isinstance(bundle, DataBundle):
+                self._due_pieces.append(bundle)
+            else:
+                self._due_control.append(bundle)
         if (rate_share := self._pacer.timed(crossed)) is not None:
             self._clock.at(now_s, partial(tell, self._radio.core.timed, self.contact, rate_share))
-        if self._due:
+        if self._has_due:
             self._catch_up()  # The peer's silence is counted from the first bundle that it has not acknowledged.
-        while self._due and self.phase is Phase.UP and not connection.full and self.may_write():
-            bundle = self._due[0]
-            if isinstance(bundle, DataBundle):
-                bundle = bundle.loaded()
-                data = self._radio.codec.encode(bundle, self.contact.peer, now_s)
-            elif is_preview(bundle):
-                data = self._radio.codec.encode(bundle, self.contact.peer, now_s)
-                self._control_bytes += counted_bytes(bundle, len(data)) - len(data)
-            else:
-                data = self._encoded.popleft()
-                self._encoded_bytes -= len(data)
+        while self._has_due and self.phase is Phase.UP and not connection.full and self.may_write():
+            bundle, data, job_bytes = self._next_due(now_s)
             try:
                 transfer = connection.send_bundle(data)
             except WireError as error:
+                self._in_flight[_NOT_SENT] = bundle
                 self.on_lost(connection, error)
                 return
             if not self._in_flight:
                 self._silent_since_s = now_s
-            self._in_flight[transfer] = self._due.popleft()
-            self._control_bytes -= len(bundle.data) if isinstance(bundle, DataBundle) else 0
+            self._in_flight[transfer] = bundle
+            self._control_bytes -= job_bytes
             connection.flush()
         if (next_s := self._pacer.next_s()) < self._alarm_s:
             self._alarm_s = next_s
             self._clock.at(next_s, self._on_alarm)
+
+    @property
+    def _has_due(self) -> bool:
+        return bool(self._due_control or (self._due_pieces and not self._has_had_its_turn))
+
+    def _next_due(self, now_s: float) -> tuple[Bundle, bytes, int]:
+        """Take the next bundle that is due. Return it, its encoding, and how many of those bytes are job data."""
+        if self._due_control and is_preview(self._due_control[0]):
+            data = self._radio.codec.encode(
+                preview := self._due_control.popleft(), self.contact.peer, self._clock.now()
+            )
+            return preview, data, len(data) - counted_bytes(preview, len(data))
+        if self._due_control:
+            self._encoded_bytes -= len(data := self._encoded.popleft())
+            return self._due_control.popleft(), data, 0
+        loaded = (bundle := self._due_pieces.popleft()).loaded()
+        note_block(len(loaded.data))
+        if len(loaded.data) > _TURN_BYTES:
+            self._has_had_its_turn = True
+            asyncio.get_running_loop().call_soon(self._take_turn)
+        return bundle, self._radio.codec.encode(loaded, self.contact.peer, now_s), len(loaded.data)
+
+    def _take_turn(self) -> None:
+        self._has_had_its_turn = False
+        self._send()
 
     def _allow_for_pause(self) -> None:
         """Delay the queued bundles by any time that this node has just spent frozen, and log the affected jobs."""

@@ -308,8 +308,8 @@ class Radio:
         if link in self._links:
             self._links.remove(link)
             self._write_meter(link)
-            del self._current[link.contact.peer]
             link.finish()
+            del self._current[link.contact.peer]
 
     def _write_meter(self, link: Link) -> None:
         a, b = self._ends(link.contact)

@@ -92,7 +92,7 @@ def run(args: argparse.Namespace) -> bool:
             time.sleep(5)  # The sites check their copies once more.
             rows, is_right, processes = [], True, family(launcher)
             for site, url in zip(_SITES, urls, strict=True):
-                has_it = entry_of(DiskReader(data / "disks" / "nodes" / site), "raw")  # type: ignore[arg-type]
+                has_it = entry_of(DiskReader(data / "disks" / "nodes" / site), "raw")
                 for clients in (*[1] * args.runs, 4):
                     rows.append(
                         [f"{site} {'holds' if has_it else 'lacks'} it", *_time(web, url, clients, processes)]

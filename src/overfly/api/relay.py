@@ -67,6 +67,8 @@ class _Relayed(TypedDict, total=False):
     queued_s: float
     has_credit: bool
     by_link: bool
+    sends_itself: bool
+    one_part: int
     rehearsed: Rehearsed | None
 
 

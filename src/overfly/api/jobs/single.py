@@ -6,8 +6,9 @@ from overfly.aio.bridge import awaited
 from overfly.api.guards.access import holder_of
 from overfly.api.guards.tries import GRANT, try_of
 from overfly.api.guards.waiting import waiting_for
-from overfly.api.products.downloads import send_product
+from overfly.api.products.downloads import ONE_PART, SENDS_ITSELF, WHEREABOUTS, send_product
 from overfly.api.replies import json_body, key_in, respond
+from overfly.ground.network.calls import UNSURE
 from overfly.ground.service.jobs import JobService
 from overfly.model import codec
 from overfly.model.errors import Unavailable
@@ -46,6 +47,13 @@ def job_routes(service: JobService) -> APIRouter:
         answer = await awaited(service.product(key_in(key), holder_of(request)))
         if answer.code != 200 or (record := answer.record) is None or (delivery := record.delivery) is None:
             return respond(answer)
+        if request.scope.get(SENDS_ITSELF) and (where := service.whereabouts(record)):
+            return Response(codec.encode(where), media_type=WHEREABOUTS)
+        if (index := request.scope.get(ONE_PART)) is not None:
+            part = await awaited(spawn(service.part(record, index)))
+            return (
+                respond(UNSURE) if part is None else Response(part, headers={"ETag": f'"{delivery.sha256}"'})
+            )
         try:
             return await send_product(
                 lambda i: awaited(spawn(service.part(record, i))), delivery, request.headers

@@ -5,9 +5,9 @@ A product never changes, so its checksum is its ETag and a download can be resum
 
 import asyncio
 import re
+from bisect import bisect_right
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 
-from fastapi import Response
 from fastapi.responses import StreamingResponse
 from starlette.exceptions import HTTPException
 from starlette.types import Send
@@ -19,10 +19,19 @@ from overfly.model.jobs.job_format import product_type
 _ONE_RANGE = re.compile(r"bytes=(\d{0,18})-(\d{0,18})", re.ASCII | re.IGNORECASE)
 _CHUNK_BYTES = 1 << 20
 
-ReadPart = Callable[[int], Awaitable[bytes | None]]
+SENDS_ITSELF = "sends_itself"
+"""The ASGI scope key with which the API process asks its site for a product's `WHEREABOUTS`: see `direct.py`."""
+ONE_PART = "one_part"
+"""The ASGI scope key with which it asks for one part, by its index."""
+WHEREABOUTS = "application/vnd.overfly.whereabouts"
+
+ReadPart = Callable[[int], Awaitable[bytes | memoryview | None]]
 
 
-class _Stream(StreamingResponse):
+class ProductStream(StreamingResponse):
+    last_part = 0
+    """The index of the last part that is to be sent."""
+
     async def stream_response(self, send: Send) -> None:
         try:
             await super().stream_response(send)
@@ -30,10 +39,10 @@ class _Stream(StreamingResponse):
             return  # The server then hangs up, and the client sees that the body is short.
 
 
-async def send_product(read: ReadPart, delivery: Delivery, asked: Mapping[str, str]) -> Response:
+async def send_product(read: ReadPart, delivery: Delivery, asked: Mapping[str, str]) -> ProductStream:
     """Send a product. Raises `Unavailable` if its first part, or the first that is asked for, cannot be read."""
 
-    async def part(index: int) -> bytes:
+    async def part(index: int) -> bytes | memoryview:
         if (data := await read(index)) is None:
             raise Unavailable
         return data
@@ -42,24 +51,32 @@ async def send_product(read: ReadPart, delivery: Delivery, asked: Mapping[str, s
     parts = delivery.parts or Parts(1, len(only or b""))
     span, code, headers = _choose(parts.size_bytes, delivery, asked)
 
-    async def chunks(span: range) -> AsyncIterator[bytes]:
-        for index in range(parts.count):
+    def index_at(byte: int) -> int:
+        return max(0, bisect_right(range(parts.count), byte, key=parts.start_byte) - 1)
+
+    async def chunks(span: range) -> AsyncIterator[memoryview]:
+        for index in range(index_at(span.start), index_at(span.stop - 1) + 1):
             start, stop = parts.start_byte(index), parts.start_byte(index + 1)
             if max(start, span.start) < (end := min(stop, span.stop)):
-                data, end = only or await part(index), end - start
+                data, end = memoryview(only or await part(index)), end - start
                 for offset in range(max(0, span.start - start), end, _CHUNK_BYTES):
                     yield data[offset : min(offset + _CHUNK_BYTES, end)]
                     await asyncio.sleep(0)  # A fast client must not have the loop to itself.
 
-    async def all_of(first: bytes, rest: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
+    async def all_of(first: memoryview, rest: AsyncIterator[memoryview]) -> AsyncIterator[memoryview]:
         yield first
+        del first  # It would keep its whole part in memory.
         async for chunk in rest:
             yield chunk
 
     body = chunks(span)
-    first = await anext(body, b"")
-    media_type = product_type(await anext(chunks(range(1))) if span.start else first)
-    return _Stream(all_of(first, body), code, headers | {"Content-Length": str(len(span))}, media_type)
+    first = await anext(body, memoryview(b""))
+    media_type = product_type(bytes((await anext(chunks(range(1))) if span.start else first)[:1]))
+    stream = ProductStream(
+        all_of(first, body), code, headers | {"Content-Length": str(len(span))}, media_type
+    )
+    stream.last_part = index_at(span.stop - 1)
+    return stream
 
 
 def _choose(

@@ -71,6 +71,16 @@ class Fetcher:
             await sleep(self._host, early_s)
         return fetched
 
+    def direct_holders(self, key: str, delivery: Delivery) -> tuple[str, ...]:
+        """Return the sites from which the API process may fetch a client's parts by itself.
+
+        There are none where lines are limited, since the parts then queue for them. A small product is here sooner
+        over the connection that is open already.
+        """
+        if delivery.parts is None or self._fleet.line_s(delivery.part_mb):
+            return ()
+        return tuple(site for site in self._other_sites(key, delivery) if site in self._fleet.sites)
+
     async def description(self, key: str, delivery: Delivery) -> Answer | None:
         """Return the answer of the first other site that can read the product: see `descriptions.py`."""
         for site in self._other_sites(key, delivery):

@@ -53,6 +53,15 @@ class Label(NamedTuple):
     is_unchecked: bool
 
 
+class Whereabouts(NamedTuple):
+    """Where the parts of a product can be read."""
+
+    key: str
+    delivery: Delivery
+    holders: tuple[str, ...] = ()
+    """The other sites that may have them, in order of preference. There are none if this site's own disk has them."""
+
+
 class _Owner(codec.Extensible, frozen=True, array_like=True):
     """What the label of a part has after its CRC."""
 
@@ -112,6 +121,12 @@ def label_of(disk: Rows, key: str, delivery: Delivery, index: int) -> Label | No
         if is_same(owner.product, delivery)
         else None
     )
+
+
+def is_checked(disk: Rows, key: str, delivery: Delivery, index: int) -> bool:
+    """Return whether a part has been on the disk since the whole copy last matched its checksum."""
+    entry, label = entry_of(disk, key), label_of(disk, key, delivery, index)
+    return bool(entry and is_same(entry, delivery) and label and not label.is_unchecked)
 
 
 def read_part(disk: Rows, key: str, delivery: Delivery, index: int) -> bytes | Fault:

@@ -104,9 +104,7 @@ class Shelf:
         return self._faults.get((key, index)) if self._label(key, delivery, index) else Fault.ABSENT
 
     def is_checked(self, key: str, delivery: Delivery, index: int) -> bool:
-        """Return whether a part has been here since the whole copy last matched its checksum."""
-        entry, label = self.entry(key), self._label(key, delivery, index)
-        return bool(entry and is_same(entry, delivery) and label and not label.is_unchecked)
+        return parts.is_checked(self._host.disk, key, delivery, index)
 
     def read(self, key: str, delivery: Delivery, index: int) -> bytes | None:
         """Return one part, or None if it is absent, corrupt or unreadable."""

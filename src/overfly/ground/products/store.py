@@ -20,7 +20,7 @@ from overfly.ground.products.census import Absence, Census
 from overfly.ground.products.descriptions import UNREADABLE, Descriptions
 from overfly.ground.products.fetcher import Fetcher
 from overfly.ground.products.loose import LoosePieces
-from overfly.ground.products.parts import Fault, parts_of
+from overfly.ground.products.parts import Fault, Whereabouts, parts_of
 from overfly.ground.products.shelf import Shelf
 from overfly.ground.products.uploads import Uploads
 from overfly.imaging.product import HEAD_BYTES
@@ -108,6 +108,12 @@ class ProductStore:
         if fetched := await self.fetcher.for_client(key, delivery, part):
             return fetched.data
         return await self._read_upload(key, delivery, part)
+
+    def whereabouts(self, key: str, delivery: Delivery) -> Whereabouts | None:
+        if self.shelf.is_checked(key, delivery, 0):
+            return Whereabouts(key, delivery)
+        holders = self.fetcher.direct_holders(key, delivery)
+        return Whereabouts(key, delivery, holders) if holders else None
 
     async def head(self, key: str, delivery: Delivery) -> bytes | None:
         """Return the first parts of a product for a client, until they have `HEAD_BYTES`."""

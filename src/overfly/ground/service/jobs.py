@@ -21,6 +21,7 @@ from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Admit, AskRuns, Cancel, DryRun
 from overfly.ground.network.tickets import IsWaiting, always_waiting
 from overfly.ground.network.turned_away import TurnedAway, mark_of
+from overfly.ground.products.parts import Whereabouts
 from overfly.ground.products.store import ProductStore
 from overfly.ground.records.catalogue import Catalogue
 from overfly.ground.records.registry import Expired, Registry
@@ -261,6 +262,11 @@ class JobService:
         found = await self._catalogue.changes(after)
         await self._registry.check_logged([change.job for change in found.changes])
         return replace(found, changes=tuple(change for change in found.changes if who.may_see(change.job)))
+
+    def whereabouts(self, record: JobRecord) -> Whereabouts | None:
+        """Return where the site's API process can read a product by itself, if it can."""
+        assert record.delivery is not None
+        return self._products.whereabouts(record.key, record.delivery)
 
     async def part(self, record: JobRecord, index: int) -> bytes | None:
         """Return one part of a product, wherever it is."""

@@ -18,7 +18,7 @@ from typing import Any
 
 import msgspec
 
-from overfly.aio.rpc import Channel, Message
+from overfly.aio.rpc import Channel, Message, Streams
 from overfly.aio.waiting import in_time
 from overfly.model.errors import Unavailable
 from overfly.model.events.event import Log
@@ -28,7 +28,7 @@ from overfly.model.timeouts import CALL_WALL_S, ROUND_WALL_S, SAMPLE_WALL_S, SIL
 from overfly.runtime.etcd.address import MemberAddress
 from overfly.runtime.etcd.roll_call import Applied, AskApplied, RollCall
 from overfly.runtime.etcd.rules import MemberStatus, is_steady
-from overfly.security.identity import Identity
+from overfly.security.identity import Handler, Identity
 
 _PART_BYTES = 1 << 18
 _LIMIT_BYTES = 1 << 20
@@ -42,6 +42,10 @@ _SERVICE = "etcd status"
 class _AskStatus(Message, frozen=True):
     generation: int
     """A generation number that the asked site must write to disk before it answers, unless it has seen one as high."""
+
+
+class _AskParts(Message, frozen=True):
+    """Turns the connection over to `StatusExchange.on_parts`, through which API processes fetch products."""
 
 
 class _AskRecords(Message, frozen=True):
@@ -60,7 +64,7 @@ class AskLead(Message, frozen=True):
     label: str
 
 
-_Request = _AskStatus | _AskRecords | AskApplied | AskLead | bytes
+_Request = _AskStatus | _AskParts | _AskRecords | AskApplied | AskLead | bytes
 """Bytes are a probe, and are sent back as they came."""
 
 
@@ -89,6 +93,7 @@ class StatusExchange:
         self.round_trips = {other.name: RoundTrip() for other in others}
         self.roll_call = RollCall(self.round_trips, lambda site: self.call(site, Applied))
         self._turns = {other.name: asyncio.Lock() for other in others}
+        self.on_parts: Handler | None = None
         self._channels: dict[str, Channel[Any]] = {}
         self._probed_s: dict[str, float] = {}
         """When the last probe came back over each connection."""
@@ -128,6 +133,11 @@ class StatusExchange:
     async def call(self, site: str, receives: object) -> Channel[Any]:
         address = self._others[site].host, self._others[site].status_port
         return Channel(await self._identity.call(_SERVICE, site, address), receives, _LIMIT_BYTES)
+
+    async def open_for_parts(self, site: str) -> Streams:
+        """Open a stream to the `on_parts` of `site`. Raises OSError if that cannot be reached."""
+        (channel := await self.call(site, bytes)).send(_AskParts())
+        return channel.streams
 
     async def ask(self, sites: Iterable[str], generation: int = 0) -> dict[str, MemberStatus]:
         """Ask each of `sites` for its status now, and return the statuses of those that answer."""
@@ -193,6 +203,8 @@ class StatusExchange:
                 if isinstance(request, AskLead):
                     await channel.send_and_drain(await self._give_lead(request.label))
                     continue
+                if isinstance(request, _AskParts):
+                    return await self.on_parts(asker, reader, writer) if self.on_parts else None
                 if isinstance(request, bytes):
                     await channel.send_and_drain(request)
                     continue

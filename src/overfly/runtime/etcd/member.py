@@ -179,6 +179,10 @@ class Member:
         self._sockets = make_socket_folder()
         self._tasks: list[asyncio.Task[None]] = []
 
+    @property
+    def exchange(self) -> StatusExchange:
+        return self._exchange
+
     async def run(self) -> None:
         """Keep a member running until `close` is called."""
         self._loop = asyncio.get_running_loop()

@@ -22,6 +22,7 @@ from overfly.api.desk import with_desk
 from overfly.api.monitoring.deliveries import Deliveries
 from overfly.api.monitoring.latency import with_latency
 from overfly.api.operations.loss import explaining_loss, naming_awaited, with_acceptance
+from overfly.api.products.direct import with_direct_downloads
 from overfly.ground.records.archive import count_in, record_in
 from overfly.ground.records.loss import Remains, records_after_loss, records_without_witness, remains_in
 from overfly.ground.records.schema import HEAD, LEADER, Head, digest_key, head_of
@@ -38,6 +39,7 @@ from overfly.runtime.node.desk_process import DeskProcess
 from overfly.runtime.node.disk import DiskReader, read_data, read_labels
 from overfly.runtime.node.disk_errors import end_if_disk_error
 from overfly.runtime.node.ports import crash_on_loop_errors
+from overfly.runtime.node.product_parts import ProductParts
 from overfly.runtime.node.records_proxy import RecordsServer
 from overfly.runtime.node.witness_stations import WitnessStations
 from overfly.runtime.radio.link_faults import LinkFaults
@@ -95,7 +97,9 @@ async def run_api_process(
         return record_in(disk.label, key, digest_of)
 
     desk = DeskProcess(deployment, name, relay) if deployment.has_desks else None
-    behind = with_desk(relay_to(relay), desk.app if desk else None)
+    parts = ProductParts(folder, member.exchange.open_for_parts, partial(cut, name))
+    member.exchange.on_parts = parts.serve
+    behind = with_desk(with_direct_downloads(relay_to(relay), parts.read), desk.app if desk else None)
     behind = with_latency(
         behind, Deliveries(records, partial(read_data, folder)), partial(_now_s, deployment)
     )

@@ -517,7 +517,7 @@ def _note_damage(folder: Path, error: Exception) -> str:
 
 
 class DiskReader:
-    """Reads blobs' labels from a node's disk while another process has it open.
+    """Reads blobs from a node's disk while another process has it open.
 
     It sees only synced writes, and cannot tell an absent label from one that damage has hidden.
     """
@@ -535,6 +535,15 @@ class DiskReader:
             self._db = None  # The node will put a new database in its place.
             return None
         return row.label if row else None
+
+    def get(self, bucket: str, key: str) -> bytes | None:
+        """Return a blob's data, unchecked, or None if it is absent or cannot be read."""
+        try:
+            self._db = self._db or open_from_outside(self._folder)
+            return _data_in(self._db, self._folder, bucket, key)
+        except (Damaged, OSError, *ERRORS):
+            self._db = None
+            return None
 
 
 def read_labels(folder: Path, bucket: str, *, may_skip: bool = False) -> list[tuple[str, bytes]]:
@@ -558,13 +567,16 @@ def read_data(folder: Path, bucket: str, key: str) -> bytes | None:
     """Return a synced blob's data from a node's disk, or None if it is absent or cannot be read."""
     try:
         with closing(open_from_outside(folder, timeout_s=1)) as db:
-            if (row := row_at(db, bucket, key)) is None:
-                return None
-            if row.file is not None:
-                return (folder / BLOBS / row.file).read_bytes()
-            return db.execute(f"SELECT CAST(data AS BLOB) {_ONE}", (bucket, key)).fetchone()[0] or b""
+            return _data_in(db, folder, bucket, key)
     except (Damaged, OSError, *ERRORS):
         return None
+
+
+def _data_in(db: sqlite3.Connection, folder: Path, bucket: str, key: str) -> bytes | None:
+    if (found := db.execute(_WITH_DATA, (bucket, key)).fetchone()) is None:
+        return None
+    file = verified_row(found[:-1], bucket, key).file
+    return bytes(found[-1] or b"") if file is None else (folder / BLOBS / file).read_bytes()
 
 
 def holds(folder: Path, bucket: str) -> bool:

@@ -10,6 +10,7 @@
 | `plug_in` | the process that runs a plug-in |
 | `records` | the write of a plan, while no control site seemed to have a fault |
 | `piece` | a piece on a link, through the jitter of the hosts on its way |
+| `link` | the large pieces of a contact, whose two hosts could not carry its rate |
 
 Only the first speaks for other jobs than those that it names.
 """
@@ -27,7 +28,7 @@ from overfly.model.jobs.plan import Output
 from overfly.model.messaging.messages import ON_TIME_S
 from overfly.model.ports import Countdown, Host
 
-Work = Literal["timer", "store", "capture", "tasks", "spool", "plug_in", "records", "piece"]
+Work = Literal["timer", "store", "capture", "tasks", "spool", "plug_in", "records", "piece", "link"]
 
 REPEAT_S = 600
 """The shortest mission time between two reports of one node's late timers that name the same job."""

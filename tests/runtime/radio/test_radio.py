@@ -12,7 +12,7 @@ from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.runtime.radio.proofs import Proofs
 from tests.dtn.samples import FLEET, A, B, C, control_bundle, data_bundle
 from tests.dtn.wire.foreign import fragment
-from tests.runtime.radio.bench import LOOPBACK_KEY, Bench, on_bench
+from tests.runtime.radio.bench import LOOPBACK_KEY, Bench, Listener, on_bench
 
 HEADER = b"dtn!\x04\x00"
 
@@ -475,3 +475,45 @@ async def test_a_signal_overtakes_the_pieces_that_wait_for_a_slow_peer(bench: Be
     came = [bundle for _, bundle in b.received]
     assert came.index(signal) < 12
     assert [bundle.sequence for bundle in came if isinstance(bundle, DataBundle)] == list(range(12))
+
+
+async def with_a_backlog(bench: Bench, *jobs: str) -> tuple[Listener, Listener]:
+    """Twelve large pieces of each job have had their airtime at 12 s, and the peer is not reading."""
+    a, b = await bench.pair()
+    await bench.run_to(11)
+    bench.tap.flowing.clear()
+    bundle = data_bundle(size_mb=0.001, data=bytes(4_000_000))
+    for sequence, job in enumerate(job for job in jobs for _ in range(12)):
+        piece = replace(bundle.piece, output=replace(bundle.piece.output, job=job))
+        a.radio.transmit(B, replace(bundle, piece=piece, sequence=sequence))
+    await bench.run_to(12)
+    return a, b
+
+
+def overruns(node: Listener) -> list[tuple[object, object, float]]:
+    return [(e["work"], e["jobs"], round(e["lag_s"])) for e in node.failures if e["kind"] == "overrun"]
+
+
+@on_bench((10, 100))
+async def test_a_receiver_that_is_behind_its_link_names_each_job_once(bench: Bench) -> None:
+    a, b = await with_a_backlog(bench, "one", "two")
+    await bench.run_to(17)
+    bench.tap.flowing.set()
+    await until(bench, lambda: len(b.received) == 24)
+    assert overruns(b) == [("link", ["one"], 6), ("link", ["two"], 6)] and overruns(a) == []
+
+
+@on_bench((10, 100))
+async def test_a_pause_or_a_short_wait_is_no_overrun(bench: Bench) -> None:
+    _, b = await with_a_backlog(bench, "one")
+    bench.clock.pause(10)
+    bench.tap.flowing.set()
+    await until(bench, lambda: len(b.received) == 12)
+    assert overruns(b) == []
+
+
+@on_bench((10, 20))
+async def test_a_sender_names_the_jobs_that_a_slow_peer_has_cost_the_contact(bench: Bench) -> None:
+    a, _ = await with_a_backlog(bench, "one", "two")
+    await bench.run_to(30)
+    assert overruns(a) == [("link", ["one", "two"], 11)] and len(a.unsent) == 24

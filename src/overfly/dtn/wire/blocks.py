@@ -117,6 +117,13 @@ def unframe(data: bytes) -> tuple[Primary, list[Block]]:
     return primary, blocks
 
 
+def primary_of(data: bytes) -> Primary:
+    """Return the primary block of a bundle that `unframe` has accepted. The rest is not read again."""
+    (stream := io.BytesIO(data)).seek(len(_OPEN))
+    fields = cbor2.CBORDecoder(stream).decode()
+    return _convert(fields[: len(Primary.__struct_fields__)], Primary, "primary block")
+
+
 def write(value: object) -> bytes:
     """Encode a value, which may contain structs, as CBOR."""
     return cbor2.dumps(msgspec.to_builtins(value, builtin_types=(bytes,)))

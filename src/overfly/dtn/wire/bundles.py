@@ -143,6 +143,10 @@ class Codec:
             return None if whole is None else self._bundle(primary, whole)
         return self._bundle(primary, parts)
 
+    def created_s(self, data: bytes) -> float:
+        """Return the mission time with which its sender has dated a bundle that `receive` has accepted."""
+        return blocks.primary_of(data).created[0] / 1000 - self._epoch_s
+
     def _ipn_endpoint(self, node: str, service: str) -> Endpoint:
         if node not in self._fleet.numbers:  # A station that hails may be known only by its name.
             return _dtn_endpoint(node, service)

@@ -15,7 +15,7 @@ import asyncio
 import math
 from collections import deque
 from enum import Enum, auto
-from functools import partial
+from functools import cached_property, partial
 
 from msgspec.structs import replace
 
@@ -33,12 +33,13 @@ from overfly.model.fleets.contact import Contact
 from overfly.model.messaging.bundles import Bundle, ControlBundle, CustodySignal, DataBundle, is_preview
 from overfly.model.messaging.messages import SKEW_S
 from overfly.model.messaging.real_sizes import WAITING_BYTES, bundle_bytes
+from overfly.runtime.radio.backlog import BacklogWatch
 from overfly.runtime.radio.connection import Connection
 from overfly.runtime.radio.context import RadioContext, tell
 
 _NOT_SENT = -1
 """The transfer id of a bundle that the session would not take."""
-_TURN_BYTES = 1 << 18
+_LARGE_BYTES = 1 << 18
 """After a piece that is larger, the loop turns. A peer that keeps up would otherwise have it for a whole pass."""
 
 
@@ -77,7 +78,7 @@ class Link:
         self._pacer: Pacer | PreviewPacer = Pacer(
             radio.fleet, radio.name, contact, rate_factor, radio.log, radio.closes_s, has_jitter=True
         )
-        self._frozen_s = radio.clock.frozen_s
+        self._frozen_s = self._frozen_before_s = radio.clock.frozen_s
         self._alarm_s = math.inf
         self._encoded: deque[bytes] = deque()
         """The encoded control bundles and custody signals that wait in the pacer, in the same order.
@@ -86,8 +87,11 @@ class Link:
         """
         self._encoded_bytes = 0
         self._due_control: deque[ControlBundle | CustodySignal] = deque()
-        self._due_pieces: deque[DataBundle] = deque()
-        """What has had its airtime, and waits for the socket. Pieces go last, since gigabytes may wait here."""
+        self._due_pieces: deque[tuple[DataBundle, float]] = deque()
+        """What has had its airtime, and waits for the socket. Pieces go last, since gigabytes may wait here.
+
+        Each has the end of its airtime, less the time for which this node had been frozen by then.
+        """
         self._has_had_its_turn = False
         self._in_flight: dict[int, Bundle] = {}
         self._early: list[bytes] = []
@@ -116,6 +120,12 @@ class Link:
     @property
     def _as_told(self) -> Contact:
         return replace(self.contact, is_hail=True) if self._is_hail else self.contact
+
+    @cached_property
+    def _backlog(self) -> BacklogWatch:
+        """Most contacts never need it."""
+        radio = self._radio
+        return BacklogWatch(radio.log, radio.name, radio.clock, radio.fleet.settings, self._frozen_before_s)
 
     def dial(self) -> None:
         """Connect to the peer, if this end is the one that connects and the contact is under way or about to begin."""
@@ -197,7 +207,11 @@ class Link:
         self.phase = Phase.OVER
         self._drop_connection()
         if not self._reported:
-            taken = (*self._in_flight.values(), *self._due_control, *self._due_pieces)
+            pieces = [bundle for bundle, _ in self._due_pieces]
+            jobs = [one.piece.output.job for one in pieces if one.read or len(one.data) > _LARGE_BYTES]
+            if jobs and not self._broken:
+                self._backlog.left_unsent(jobs, self._due_pieces[0][1] + self._clock.frozen_s)
+            taken = (*self._in_flight.values(), *self._due_control, *pieces)
             unsent: list[ControlBundle | DataBundle] = [b for b in taken if not isinstance(b, CustodySignal)]
             tell(
                 self._radio.core.link_down, self._as_told, unsent + self._pacer.unsent(), broken=self._broken
@@ -257,7 +271,7 @@ class Link:
             if not self.may_write():
                 self._drop_connection()
                 return
-            self.phase, self._reported = Phase.UP, False
+            self.phase, self._reported, self._frozen_before_s = Phase.UP, False, self._clock.frozen_s
             self._is_hail = self.role is Role.LISTENS or (self.role is Role.HAILS and session.active)
             tell(self._radio.core.link_up, self._as_told)
             while self._early:
@@ -280,6 +294,8 @@ class Link:
                 if isinstance(bundle, DataBundle) and self._is_missed():
                     self._lose(broken=True)
                 elif bundle is not None:
+                    if isinstance(bundle, DataBundle) and len(data) > _LARGE_BYTES:
+                        self._backlog.came(bundle.piece.output.job, self._radio.codec.created_s(data))
                     tell(self._radio.core.receive, self.contact.peer, bundle)
 
     def _send(self) -> None:
@@ -292,7 +308,7 @@ class Link:
         self._allow_for_pause()
         for bundle in (crossed := self._pacer.take(now_s, self._timeouts.burst_s)):
             if isinstance(bundle, DataBundle):
-                self._due_pieces.append(bundle)
+                self._due_pieces.append((bundle, now_s - self._clock.frozen_s))
             else:
                 self._due_control.append(bundle)
         if (rate_share := self._pacer.timed(crossed)) is not None:
@@ -300,7 +316,7 @@ class Link:
         if self._has_due:
             self._catch_up()  # The peer's silence is counted from the first bundle that it has not acknowledged.
         while self._has_due and self.phase is Phase.UP and not connection.full and self.may_write():
-            bundle, data, job_bytes = self._next_due(now_s)
+            bundle, data, uncounted_bytes = self._next_due()
             try:
                 transfer = connection.send_bundle(data)
             except WireError as error:
@@ -310,7 +326,7 @@ class Link:
             if not self._in_flight:
                 self._silent_since_s = now_s
             self._in_flight[transfer] = bundle
-            self._control_bytes -= job_bytes
+            self._control_bytes -= uncounted_bytes
             connection.flush()
         if (next_s := self._pacer.next_s()) < self._alarm_s:
             self._alarm_s = next_s
@@ -320,22 +336,21 @@ class Link:
     def _has_due(self) -> bool:
         return bool(self._due_control or (self._due_pieces and not self._has_had_its_turn))
 
-    def _next_due(self, now_s: float) -> tuple[Bundle, bytes, int]:
-        """Take the next bundle that is due. Return it, its encoding, and how many of those bytes are job data."""
-        if self._due_control and is_preview(self._due_control[0]):
-            data = self._radio.codec.encode(
-                preview := self._due_control.popleft(), self.contact.peer, self._clock.now()
-            )
-            return preview, data, len(data) - counted_bytes(preview, len(data))
+    def _next_due(self) -> tuple[Bundle, bytes, int]:
+        """Take the next bundle that is due. Return it, its encoding, and how many of those are no control bytes."""
         if self._due_control:
+            if is_preview(control := self._due_control.popleft()):
+                data = self._radio.codec.encode(control, self.contact.peer, self._clock.now())
+                return control, data, len(data) - counted_bytes(control, len(data))
             self._encoded_bytes -= len(data := self._encoded.popleft())
-            return self._due_control.popleft(), data, 0
-        loaded = (bundle := self._due_pieces.popleft()).loaded()
+            return control, data, 0
+        bundle, due_s = self._due_pieces.popleft()
+        loaded, due_s = bundle.loaded(), due_s + self._clock.frozen_s
         note_block(len(loaded.data))
-        if len(loaded.data) > _TURN_BYTES:
+        if len(loaded.data) > _LARGE_BYTES:
             self._has_had_its_turn = True
             asyncio.get_running_loop().call_soon(self._take_turn)
-        return bundle, self._radio.codec.encode(loaded, self.contact.peer, now_s), len(loaded.data)
+        return bundle, self._radio.codec.encode(loaded, self.contact.peer, due_s), len(loaded.data)
 
     def _take_turn(self) -> None:
         self._has_had_its_turn = False

@@ -32,7 +32,13 @@ taken apart: a job for each tile, and a reader that came a minute later, 1,167 j
 
 One of those two minutes is `taking_s`, the time that a site is given to read and check an input. The readers needed 22 new plans, and the other jobs 47.
 
+At ten times that rate, 45 minutes of 1,847 tiles and 258 readers filled the lines into the sites. Tiles waited up to six minutes for admission,
+so 172 readers came before their sources and were refused. The other 86 followed their last tile by 2.3 minutes at p50 and 6.9 at p95.
+No job was late, but 32 tiles were named in `delivery_held_up` though no fault had touched them. The same tiles without readers passed the
+check, with 5 such events and not 46. The first slots that were lost had no reader's data near them, and the cause has not been found.
+
 ## What is left
 
+- A reader is refused if its source has not been admitted yet, so the two cannot be sent in one batch.
 - `overfly check` cannot see whose job a source was, since a record's clients have no names. Tests hold that rule.
 - A joined `change` lacks the `quality` band of its parts.

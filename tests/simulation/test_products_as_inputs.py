@@ -54,6 +54,19 @@ def test_a_product_is_read_from_the_object_store(tmp_path: Path) -> None:
     assert stage.keeps_every_promise().figures["delivered"] == 3
 
 
+def test_a_reader_waits_for_an_object_store_that_is_down_and_names_it(tmp_path: Path) -> None:
+    with with_settings(OBJECT_STORE):
+        stage = Reading(tmp_path, reader("west", "east", deadline_s=600), at_s=ARCHIVED_S)
+    stage.run(ARCHIVED_S - 1)
+    stage.world.bucket.is_down = True
+    stage.other_faults_s.append(stage.now_s)
+    stage.run(900)
+    assert {it["by"] for it in stage.all("failure", kind="input_unreadable")} == {"west", "east"}
+    stage.world.bucket.is_down = False
+    figures = stage.keeps_every_promise().figures
+    assert (figures["delivered"], figures["late"]) == (3, 1)
+
+
 def test_a_fault_that_sets_a_source_back_is_a_cause_for_its_reader_and_for_that_ones_reader(
     tmp_path: Path,
 ) -> None:

@@ -108,7 +108,7 @@ class Archiver:
                 self._reaper.follow(head_of(head), revision_of(deletions))
                 await take_in_products(host, self._archive)
                 if self._membership.sites_with_records()[:1] == [host.name]:
-                    await self._removals.move_horizon(head, policy, needs, min(gap_s, EXPIRY_STEP_S))
+                    await self._removals.move_horizon(head, policy, min(gap_s, EXPIRY_STEP_S), needs)
                     if host.now() >= self._next_scan_s:
                         await self._move_old_jobs(after_s)
                         self._next_scan_s = host.now() + gap_s

@@ -87,9 +87,8 @@ class Reaper:
         self._is_working, self._head = True, head
         if head.count:
             place = self._place if self._place.era == head.era else _Place(head.era)
-            for key in sorted(
-                place.horizon.spared - head.horizon.spared
-            ):  # The walk may have passed them by.
+            # The walk may have passed these by.
+            for key in sorted(place.horizon.spared - head.horizon.spared):
                 self._discard(self._archive.record(key))
             self._move_to(replace(place, horizon=head.horizon))
         with suppress(Unavailable):

@@ -131,7 +131,7 @@ class Removals:
                 return
 
     async def move_horizon(
-        self, head: Entry | None, policy: Entry | None, needs: Entry | None, step_s: float
+        self, head: Entry | None, policy: Entry | None, step_s: float, needs: Entry | None = None
     ) -> None:
         """Move the horizon as far as the policy says, once that is `step_s` or more.
 

@@ -18,6 +18,7 @@ NAMES = (
     "slow_machine",
     "crowd",
     "distance",
+    "set_up",
     "paper_day",
     "cloud",
     "alternatives",

@@ -150,7 +150,7 @@ def test_the_list_has_what_nodes_call_and_a_second_process_compiles_none_of_it()
     script = """
 from overfly.compiling import pool
 from overfly.runtime.host import kernels
-kernels.warm_up()
+kernels.use_all()
 assert set(pool.listed()) == pool.used(), "run: python -m overfly.runtime.host.kernels --list"
 assert not [use.name for use in pool.used() if use.kernel.stats.cache_misses]
 """

@@ -23,13 +23,9 @@ from overfly.planning.planner import Planner
 from overfly.resources.flight import FlightLog
 
 
-def warm_up() -> None:
-    """Compile or load the planner's numba functions. Call it before forking, to share them.
-
-    It plans a small job, repairs it, and plans it on the ground, since each of those calls functions of its own.
-    """
+def tiny_fleet() -> Fleet:
     epoch = datetime(2027, 1, 1, tzinfo=UTC)
-    fleet = Fleet(
+    return Fleet(
         name="warm-up",
         epoch=epoch,
         satellites=tuple(Elements(f"s{i}", epoch, 0.1, 0, 10 * i, 15) for i in range(2)),
@@ -40,6 +36,14 @@ def warm_up() -> None:
         ground_link=GroundLink(10, 400, 2, 30),
         ops={"mosaic": OpCost(50, 1)},
     )
+
+
+def warm_up() -> None:
+    """Compile or load the planner's numba functions. Call it before forking, to share them.
+
+    It plans a small job, repairs it, and plans it on the ground, since each of those calls functions of its own.
+    """
+    fleet = tiny_fleet()
     captures = tuple(Step(name, CAPTURE, lat=0.0, lon=60.0, size_mb=10) for name in "ab")
     # Each tile has a step of its own, so that offloading it is considered.
     steps = Step("c", "mosaic", ("a",)), Step("d", "mosaic", ("b",)), Step("e", "mosaic", ("c", "d"))

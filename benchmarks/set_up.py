@@ -62,7 +62,9 @@ def _start(fleet: Path, data: Path) -> Iterator[Row]:
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--only", help="`kernels`, or a fleet file; default: those, the tutorial's and Kestrel")
+    parser.add_argument(
+        "--only", help="`kernels`, or a fleet file; default: those, the tutorial's and Kestrel"
+    )
     parser.add_argument("--runs", type=int, default=3, help="default: 3")
 
 

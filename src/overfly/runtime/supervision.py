@@ -17,9 +17,9 @@ _FAVOURED_NICENESS = -10
 
 
 class Start(Message, frozen=True):
-    """Asks the fork server to start the process `name`. `founding` is true only on the very first start of a fleet."""
+    """Asks the fork server to start these processes. `founding` is true only on the very first start of a fleet."""
 
-    name: str
+    names: tuple[str, ...]
     founding: bool
 
 

@@ -48,6 +48,8 @@ _ALARMS: dict[int, tuple[type[WithReason], str]] = {
     -signal.SIGBUS: (Damaged, "a file that it had mapped into memory was cut short or cannot be read"),
 }
 """The kind and the reason of the alarm for each exit code of a process that a disk has ended."""
+_FORKED_AT_ONCE = 32
+"""On a busy host, a new process waits for a core far longer than it takes to fork one."""
 _Report = Started | Exited | Compiling
 _FORK_SERVER = "_fork_server"
 _ONE_THREAD = dict.fromkeys(("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "NUMBA_NUM_THREADS"), "1")
@@ -92,7 +94,7 @@ class Supervisor:
         self.stats = NodeStats(folders.stats, fleet)
         self.names = list(names)
         self._children = {
-            name: _Child() for name in (*names, deployment.planning_name, CONTACT_CACHE) if name
+            name: _Child() for name in (CONTACT_CACHE, *names, deployment.planning_name) if name
         }
         self._governor = Governor(speed, len(fleet.names))
         self._crashes = 0
@@ -115,9 +117,12 @@ class Supervisor:
         try:
             async with asyncio.TaskGroup() as self._tasks:
                 self._tasks.create_task(self._follow_fork_server())
-                # Sites start first, because etcd takes longest.
-                for name in reversed(self._children):
-                    await self._fork(name, founding)
+                # Sites start first, because etcd takes longest. The first goes alone: until it has started, a stop
+                # kills the fork server and waits for no child.
+                first, *others = reversed(self._children)
+                await self._fork(first, founding=founding)
+                for at in range(0, len(others), _FORKED_AT_ONCE):
+                    await self._fork(*others[at : at + _FORKED_AT_ONCE], founding=founding)
                 await self._await_ready()
                 self._tasks.create_task(self._follow_roster())
                 yield self._tasks
@@ -296,11 +301,14 @@ class Supervisor:
         """A node with a salvage ahead of it fails at more starts than are awaited, in case its read errors pass."""
         return self.cannot_start(name) and not (self.deployment.folders.node(name) / DAMAGE_FOUND).exists()
 
-    async def _fork(self, name: str, founding: bool) -> None:
+    async def _fork(self, *names: str, founding: bool) -> None:
         async with self._forking:
-            if self._children[name].wanted and self.pid(name) is None:
-                self._channel.send(Start(name, founding))
-                await self._started.get()
+            if down := tuple(
+                name for name in names if self._children[name].wanted and self.pid(name) is None
+            ):
+                self._channel.send(Start(down, founding))
+                for _ in down:
+                    await self._started.get()
 
     async def _restart(self, name: str) -> None:
         child = self._children[name]

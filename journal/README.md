@@ -134,6 +134,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [RPC](rpc.md) | one typed way for processes to call each other, and why it is not gRPC |
 | [benchmarks](benchmarks.md) | which are kept, and the commit that has the rest |
 | [one machine for ground control](one-machine-for-ground-control.md) | the stage, a crowd, real distances and a slow machine as benchmarks; what the sequencer spends its time on |
+| [set-up](set-up.md) | compiling the kernels in a pool, their cache, and where the start of a fleet goes |
 | [two pools](two-pools.md) | where the time of CI went; comparing the logs of two commits |
 | [simulation speed](simulation-speed.md) | how a simulation is spread over cores, what limits it, and what did not help |
 | [simulated overload](simulated-overload.md) | charging ground control for its work, by a model |

@@ -50,6 +50,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [exchanges](exchanges.md), [patient work](patient-work.md) | better plans after admission, for urgent jobs and for those that wait |
 | [bargains](bargains.md), [the order of a crowded queue](the-order-of-a-crowded-queue.md) | which job should make way; who goes first at dawn |
 | [triage](triage.md), [batches](batches.md) | sharing the planners after a mass failure, and among a thousand customers |
+| [round trips](round-trips.md) | etcd's leader, the roll call, the witness and the tokens at real distances; work taken off the leader |
 | [credits](credits.md) | why a crowd made admission collapse; keeping jobs off satellites that are too slow |
 | [admission with one owner](admission-with-one-owner.md) | admitting at the sequencer alone; who goes first in a crowd |
 | [room as it is used](room-as-it-is-used.md), [exposures](exposures.md) | fitting a dawn's jobs into the stores and the cameras |

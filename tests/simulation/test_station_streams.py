@@ -1,6 +1,7 @@
 """Commands and stations' reports go past the sequencer, and neither a cut nor a replaced shard does harm."""
 
 from collections import Counter
+from math import inf
 from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
@@ -14,10 +15,10 @@ from overfly.ground.stream import messages as said
 from overfly.ground.uplink import Uplinks
 from overfly.model.jobs.plan import Output
 from overfly.model.messaging.messages import EndJobs
-from overfly.model.timeouts import CALL_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S
 from overfly.simulation.shards import SimulatedShard, SimulatedStream
 from overfly.simulation.station_streams import StationStreams
-from tests.simulation.stage import Stage, chain
+from tests.simulation.stage import SUBMITTED_S, Stage, chain
 from tests.simulation.test_senders import PRODUCT
 from tests.simulation.test_shards import THREE, nine_jobs, once_sent, owner
 from tests.swarm.apart import keep_apart
@@ -101,6 +102,21 @@ def test_a_shard_that_is_cut_off_from_every_station_loses_no_command_and_no_repo
     assert sent[said.Relay] == len(stage.plan("a").command_routes) > 0
     assert stage.keeps_every_promise().figures["delivered"] == 1
     assert sent[msg.StationReport] and not stage.all("replanned") and not stage.all("shard_lost")
+
+
+def test_no_command_waits_for_the_old_stream_of_a_station_that_has_restarted(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(), policy=THREE)
+    stage.run(struck_s := SUBMITTED_S - 80)
+    plain = [station.name for station in stage.world.fleet.stations if not station.control]
+    stage.strike("reboot", *plain, for_s=20)
+    stage.run(21 + BEAT_WALL_S * stage.world.timeline.speed)
+    assert not [
+        name
+        for name in plain
+        for shard in stage.shards()
+        if shard.core.streams.opened_s.get(name, inf) < struck_s
+    ]
+    assert stage.keeps_every_promise().figures["delivered"] == 1 and not stage.all("replanned")
 
 
 @pytest.mark.parametrize("frozen_s", [300, 1500])

@@ -595,6 +595,9 @@ class ShardHost(KeyHolder, Protocol):
     def connect(self, stations: Sequence[str]) -> None:
         """Try to open a stream to each of these stations that has none. The core hears when one opens and ends."""
 
+    def disconnect(self, station: str) -> None:
+        """End the stream to a station at once."""
+
     def tell(self, station: str, message: bytes) -> None:
         """Send a message on an open stream. It may be lost if that ends, but the call never blocks."""
 

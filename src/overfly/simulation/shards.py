@@ -132,6 +132,7 @@ class SimulatedShard:
         self._busy_until_s = self._lagged_s = 0.0
         self.stations = StationStreams(seat, machine, shards.machines, shards.network, self.from_station)
         self.connect, self.tell = self.stations.connect, self.stations.tell
+        self.disconnect = self.stations.disconnect
         self._start()
 
     @property

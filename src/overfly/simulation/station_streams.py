@@ -1,7 +1,7 @@
 """The simulated streams between one shard and the stations. Their messages cross the network as any others do.
 
 A stream breaks when a message or a probe cannot cross, or one of its ends is gone. Both ends notice that only
-later, and lose whatever they send meanwhile.
+later, and lose whatever they send meanwhile. But a station that has restarted resets its old stream, as in TCP.
 """
 
 from collections.abc import Callable, Iterable, Mapping
@@ -12,7 +12,7 @@ from overfly.ground.site import ShardCore
 from overfly.ground.station import StationCore
 from overfly.model.ports import Seat
 from overfly.simulation.machine import Machine
-from overfly.simulation.terrestrial import Terrestrial
+from overfly.simulation.terrestrial import MAX_DELAY_S, Terrestrial
 
 StreamNews = bytes | bool
 """A station's message, or else whether its stream is now open."""
@@ -59,9 +59,18 @@ class StationStreams:
                 machine.call(partial(machine.core.shard_streams.opened, seat))
                 self._site.at(self._site.now(), partial(self._to_shard, station, True))
 
+    def disconnect(self, station: str) -> None:
+        if machine := self._ends.get(station):
+            self._break(station, notice_wall_s=0)
+            self._site.at(self._site.now(), partial(self._end_at_shard, machine))
+
     def tell(self, station: str, message: bytes) -> None:
-        if station in self._ends and self._carries(self._ends[station]):
+        if (end := self._ends.get(station)) is None:
+            return
+        if self._carries(end):
             self._site.tell(station, message)
+        elif not end.alive and self._can_cross(self._machines[station]):
+            self._site.at(end.now() + 2 * MAX_DELAY_S, partial(self._end_at_shard, end))
 
     def close(self) -> None:
         for station in self._ends:
@@ -81,20 +90,21 @@ class StationStreams:
         are_up = site.alive and machine.alive and station not in self.cut_off
         return are_up and reaches(site.name, station) and reaches(station, site.name)
 
-    def _break(self, station: str) -> None:
+    def _break(self, station: str, notice_wall_s: float = NOTICE_WALL_S) -> None:
         if station in self._ends and station not in self._broken:
             self._broken.add(station)
             machine = self._ends[station]
-            noticed_s = machine.now() + NOTICE_WALL_S * machine.speed
+            noticed_s = machine.now() + notice_wall_s * machine.speed
             machine.at(noticed_s, partial(self._end_at_station, machine))
-            self._site.at(noticed_s, partial(self._end_at_shard, station))
+            self._site.at(noticed_s, partial(self._end_at_shard, machine))
 
     def _end_at_station(self, machine: Machine) -> None:
         del machine.to_shards[self._seat]
         assert isinstance(machine.core, StationCore)
         machine.core.shard_streams.ended(self._seat)
 
-    def _end_at_shard(self, station: str) -> None:
-        del self._ends[station]
-        self._broken.remove(station)
-        self._to_shard(station, False)
+    def _end_at_shard(self, machine: Machine) -> None:
+        if self._ends.get(station := machine.name) is machine and station in self._broken:
+            del self._ends[station]
+            self._broken.remove(station)
+            self._to_shard(station, False)

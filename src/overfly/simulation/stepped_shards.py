@@ -47,7 +47,8 @@ class _Done(Struct, Generic[_Word], array_like=True):
     due_s: float
     """When the shard's next timer is due."""
     has_ended: bool
-    to_stations: list[tuple[str, bytes]]
+    to_stations: list[tuple[str, bytes | None]]
+    """One with no message ends the stream."""
     to_connect: list[str]
 
 
@@ -67,7 +68,7 @@ class _Host:
         self._serial = count()
         self._has_ended = False
         self._sent: list[tuple[int, Raw]] = []
-        self._to_stations: list[tuple[str, bytes]] = []
+        self._to_stations: list[tuple[str, bytes | None]] = []
         self._to_connect: list[str] = []
         self._core = shard_core(self, fleet, contacts)
 
@@ -82,6 +83,9 @@ class _Host:
 
     def connect(self, stations: Sequence[str]) -> None:
         self._to_connect = list(stations)
+
+    def disconnect(self, station: str) -> None:
+        self._to_stations.append((station, None))
 
     def tell(self, station: str, message: bytes) -> None:
         self._to_stations.append((station, message))
@@ -164,7 +168,10 @@ class SteppedShard(SimulatedShard):
         for stream, message in done.words:
             self._streams[stream].reply(message)
         for station, sent in done.to_stations:
-            self.tell(station, sent)
+            if sent is None:
+                self.disconnect(station)
+            else:
+                self.tell(station, sent)
         self.connect(done.to_connect)
         if done.has_ended:
             self.end()

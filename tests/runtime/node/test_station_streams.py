@@ -58,6 +58,10 @@ def test_a_stream_carries_both_ways_and_both_ends_hear_when_it_opens_and_ends() 
         cut = False
         await both_hear("opened")
 
+        to_stations.disconnect("svalbard")
+        await both_hear("ended")
+        await both_hear("opened")
+
         from_shards.tell(SEAT, bytes(REPORT_BYTES + 1))
         await both_hear("ended")
 

@@ -26,12 +26,13 @@ class OpenStreams(Generic[_Peer, _Sent]):
     def __init__(self, clock: NodeClock, send_again: Callable[[_Peer, list[_Sent]], None]) -> None:
         self._clock, self._send_again = clock, send_again
         self._lately: dict[_Peer, deque[tuple[float, _Sent]]] = {}
+        self.opened_s: dict[_Peer, float] = {}
 
     def __contains__(self, peer: object) -> bool:
         return peer in self._lately
 
     def opened(self, peer: _Peer) -> None:
-        self._lately.setdefault(peer, deque())
+        self._lately[peer], self.opened_s[peer] = deque(), self._clock.now()
 
     def note(self, peer: _Peer, sent: _Sent) -> None:
         """Remember what is about to be sent on an open stream."""
@@ -39,6 +40,7 @@ class OpenStreams(Generic[_Peer, _Sent]):
         lately.append((self._awake_s, sent))
 
     def ended(self, peer: _Peer) -> None:
+        self.opened_s.pop(peer, None)
         self._forget_delivered(lately := self._lately.pop(peer, deque()))
         self._send_again(peer, [sent for _, sent in lately])
 

@@ -16,7 +16,8 @@ class OnSequencersTime:
     """A `ShardHost` that differs from `host` only in its clock."""
 
     def __init__(self, host: ShardHost) -> None:
-        self._host, self.end, self.connect, self.tell = host, host.end, host.connect, host.tell
+        self._host, self.end = host, host.end
+        self.connect, self.disconnect, self.tell = host.connect, host.disconnect, host.tell
         self.name, self.sealing_key, self.signing_key = host.name, host.sealing_key, host.signing_key
         self._added_s, self._latest_s = 0.0, -math.inf
 

@@ -15,6 +15,7 @@ from overfly.contacts.routes import Router
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.jobs import events
 from overfly.ground.network import messages as msg
+from overfly.ground.network.clocks import TOLERATED_S
 from overfly.ground.network.stations import StationNews
 from overfly.ground.records.schema import encode
 from overfly.ground.repeats import answer_cancel
@@ -25,7 +26,14 @@ from overfly.ground.shard.station_reports import StationReports
 from overfly.ground.shard.stations import ToldStations
 from overfly.ground.stream import messages as said
 from overfly.ground.stream.admission import Call, Pace
-from overfly.ground.stream.changes import AnyChange, EvidenceRecalled, FleetChanged, PassesDenied, TermChanged
+from overfly.ground.stream.changes import (
+    AnyChange,
+    EvidenceRecalled,
+    FleetChanged,
+    Heard,
+    PassesDenied,
+    TermChanged,
+)
 from overfly.ground.stream.link import Handlers, Link
 from overfly.ground.stream.requests import Answered
 from overfly.ground.term import Term
@@ -98,6 +106,8 @@ class Shard:
             self.jobs.node_changed(node)
 
     def _apply(self, change: AnyChange) -> None:
+        if isinstance(change, Heard) and change.boot_s > self.state.detector.boot_s(change.node):
+            self._end_stream_from_before(change)
         change.apply(self.state)
         if isinstance(change, FleetChanged | PassesDenied):
             self.jobs.tell_in_turns(self.jobs.controllers, events.OrbitsChanged())
@@ -108,6 +118,11 @@ class Shard:
             clock = self.state.repeat_clock
             clock.count(self._host.now(), is_behind=self.state.is_behind)
             self.link.send(Pace(self._host.behind_s, clock.stood_s, change.sent_s))
+
+    def _end_stream_from_before(self, restart: Heard) -> None:
+        """A station that has restarted is well, so no command may wait for its old stream to time out."""
+        if self.streams.opened_s.get(restart.node, math.inf) < restart.boot_s + TOLERATED_S:
+            self._host.disconnect(restart.node)
 
     def _keep_up_with_stations(self) -> None:
         stations = (station.name for station in self.state.fleet.stations)

@@ -78,6 +78,9 @@ class ShardProcessHost:
     def connect(self, stations: Sequence[str]) -> None:
         self._stations.connect(stations)
 
+    def disconnect(self, station: str) -> None:
+        self._stations.disconnect(station)
+
     def tell(self, station: str, message: bytes) -> None:
         if self._has_steady_clock():
             self._stations.tell(station, message)

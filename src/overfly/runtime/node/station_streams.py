@@ -87,6 +87,9 @@ class StreamsToStations:
             self._called.add(station)
             start_duty(self._carry(station))
 
+    def disconnect(self, station: str) -> None:
+        self._open[station].close()
+
     def tell(self, station: str, message: bytes) -> None:
         self._open[station].send(message)
 

@@ -10,8 +10,8 @@ five cores of a machine whose other cores were busy.
 |---|--:|--:|--:|
 | before, from the profile of `a3a915ed` | 147 or more | 165 | |
 | no copy for each constant argument, and no wrapper where a kernel calls a kernel | | 131 | 1 |
-| a pool of five | 39 | 148 | 1 |
-| a second set-up, which only loads them | 4.1 to 4.5 | 4 to 5 | 2 |
+| a pool of five | 39, 39 | 148, 155 | 2 |
+| a second set-up, which only loads them | 2.0 to 4.5 | 2 to 5 | 4 |
 
 The first two changes were not measured apart. `find_offloads` takes 25 s with its callees, so more cores gain little.
 The logs of 100 swarm seeds are equal. On 177 jobs of `paper_day` the plans are equal too, and the median plan took 48.9, 50.0
@@ -33,13 +33,15 @@ and 49.5 ms, against 48.1, 50.0 and 47.9 ms before, in three pairs side by side.
 - **What rests on numba.** No private name is used, but `CPUDispatcher.compile`, `get_call_template` and `get_overload` are not in its manual.
   `tests/compiling` is there to catch a change in them.
 
+A whole `make setup` in a fresh copy took 144 s, of which 104 went to pip and the `.pyc` files. Running its script again took 32 s, mostly in pip.
+
 ## Starting a fleet
 
 | seconds until the endpoints are written | the tutorial's | its restart | Kestrel |
 |---|--:|--:|--:|
 | before | 8.5, 8.5 | 10.4, 9.8 | 22.0 |
 | the kernels are loaded once | 7.3, 7.4 | 9.3, 9.3 | 22.0, 28.6 |
-| nodes are forked 32 at a time | 7.3, 8.0 | 9.2, 9.6 | 20.6, 26.7 |
+| nodes are forked 32 at a time | 7.3, 8.0, 7.8 | 9.2, 9.6, 10.3 | 20.6, 26.7, 20.8 |
 | the target | 5 | | 15 |
 
 **Both targets were missed.** The second pair of Kestrel's runs met a busier machine. The profile's 34 s did not recur with all kernels compiled.

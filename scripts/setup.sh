@@ -32,7 +32,7 @@ if ! .venv/bin/python -m pip --version >/dev/null 2>&1; then
     fi
 fi
 
-echo "Installing Overfly and its dependencies into .venv (a minute or so, the first time)"
+echo "Installing Overfly and its dependencies into .venv (one to two minutes, the first time)"
 .venv/bin/python -m pip install --quiet --disable-pip-version-check --no-compile \
     --requirement requirements.lock --editable .
 

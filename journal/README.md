@@ -72,6 +72,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [slots after a cut](slots-after-a-cut.md) | how long to book a step that a battery has cut short |
 | [orders and incarnations](orders-and-incarnations.md) | why orders are kept in memory only |
 | [pauses](pauses.md) | how a satellite knows that it was frozen |
+| [real bytes](real-bytes.md) | large pieces written beside the loop; a linear pacer; products sent by the API process |
 | [wire and radio](wire-and-radio.md) | BPv7 and TCPCLv4, paced on a fast clock |
 | [other DTN nodes](other-dtn-nodes.md) | reading what real nodes send, and a job through HDTN |
 | [a satellite's processor time](what-a-satellite-costs.md), [its memory](a-satellites-memory.md), [fewer telecommands](fewer-telecommands.md) | where they go, and what was saved |

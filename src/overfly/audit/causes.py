@@ -68,7 +68,10 @@ class Causes:
         has_cause = bool(self._audit.setbacks[source.key]) and Causes(self._audit, source).had_one_for(
             failure
         )
-        return has_moved or has_cause or was_out_of_reach(self._audit, source, failure)
+        own = (other for other in self._audit.setbacks[self._log.key] if other.t <= failure.t)
+        return (
+            has_moved or has_cause or any(was_out_of_reach(self._audit, source, it) for it in (failure, *own))
+        )
 
     def objection(self, failure: Failure) -> str | None:
         """Return why an event of one of the `SPECIFIC` kinds is no cause, or None if it is."""

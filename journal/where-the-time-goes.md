@@ -22,7 +22,7 @@ A run is paced by its clock, so the least wall time is the larger of two figures
 | refused, late, failed | 12, 0, 0 | 13, 2, 0 |
 | overruns | 1,042 | 7,422 |
 
-That limit takes today's work as given, and the load as even. The peak has about twice the mean load, so the run at 240 is already at the sequencer's limit in the peak.
+That limit takes today's work as given, and the load as even. The load is not even, so the run that was asked for 240 met the sequencer's limit in the peak.
 The least work that this design needs was estimated at 4,700 s, or 147 s of 32 cores.
 
 ## What the processes did

@@ -21,6 +21,8 @@ from overfly.model.messaging.messages import (
     Execute,
     Holding,
     Release,
+    SendSpares,
+    SuspectCopies,
     Telemetry,
     encode,
 )
@@ -32,7 +34,7 @@ from overfly.satellite.worker import REMIND_S, SWEEP_S
 from overfly.simulation.disk import MemoryDisk
 from tests.dtn.samples import STATION, A, B, C
 from tests.pieces import cut
-from tests.satellite.bench import STORE_MB, WARRANTOR, Bench
+from tests.satellite.bench import CONTACTS, STORE_MB, WARRANTOR, Bench
 
 EXPIRES_S = 9000
 TO_B, TO_C, DOWN = (Hop(node, opens_s=0, start_s=600, end_s=610) for node in (B, C, STATION))
@@ -476,6 +478,21 @@ def test_a_job_whose_end_is_never_heard_is_reported_again_and_at_last_expires() 
     assert [it for it in b.until(140 + REMIND_S + SWEEP_S) if it not in questions] == [reminder]
     assert set(b.until(EXPIRES_S)) == {reminder, *questions, f"sent mask to {A}", "sent mask to troll"}
     assert b.until(EXPIRES_S + SWEEP_S) == ["released mask"]
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_missed_pass_alone_lets_no_spare_take_a_booked_slot(
+    monkeypatch: pytest.MonkeyPatch, is_lost: bool
+) -> None:
+    """The copy was last seen on its way to the station, whose disk only ground control can speak for."""
+    b, sent = after_the_usual_job(), []
+    b.is_confirmed_by(C)
+    monkeypatch.setattr(b, "transmit", lambda _, bundle: sent.append(bundle))
+    b.core.link_down(CONTACTS[2], broken=True, unsent=[])
+    if is_lost:
+        b.is_told(SuspectCopies({STATION: b.now()}, "port"))
+    b.is_told(SendSpares((Holding(MASK.output, (0,)),)))
+    assert {one.source_route.is_pressing for one in sent if isinstance(one, DataBundle)} == {is_lost}
 
 
 def test_a_command_s_second_copy_is_not_answered_but_a_later_repeat_is() -> None:

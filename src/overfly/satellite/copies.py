@@ -33,7 +33,7 @@ after `STARVED_S` a piece that was crowded out is *starved*, and takes their tim
 
 A copy that a fault has taken comes before the bookings that there are, too. Its spare is *pressing* on any contact by
 whose end the piece would be lone, and takes the time that it needs there: see `dtn/pacing.py`. That takes a sign of the
-fault. The surest is that the piece's other holder has missed a contact, or is lost by ground control's word, and such
+fault. The surest is that the other holder is lost by ground control's word, or has missed a crosslink, and such
 pieces are offered before all others. Next come those that are said to be alone, if their job has lost any holder since
 the last word of their copy. Mere silence sets no job back, and neither does a loss that a spare has since made good.
 """
@@ -344,10 +344,13 @@ class CopyKeeper:
         return self._lost_since(held.job, self._last_belief(held)[1])
 
     def _failed_holders(self, held: Held) -> set[str]:
-        """Return the nodes on which this one counted for a copy of a piece, and that have failed since."""
+        """Return the nodes on which this one counted for a copy of a piece, and that have failed since.
+
+        Only ground control's word counts against a station, since a failed pass says nothing of its disk.
+        """
         nodes, since_s = self._last_belief(held)
-        lost = self._lost_since(held.job, since_s)
-        return {node for node in nodes if node in lost or self._links.is_still_unreachable(node, since_s)}
+        missed = {node for node in nodes - self._stations if self._links.is_still_unreachable(node, since_s)}
+        return missed | (nodes & self._lost_since(held.job, since_s))
 
     def _is_said_to_be_alone(self, held: Held) -> bool:
         return held.other_holder_s == -math.inf or self._custody.copies.has_word_of_loss(held)

@@ -50,7 +50,7 @@ class Losses:
         state, news = self._state, dict[str, dict[str, float]]()
         down = self._holders.down()
         self._follow(plan)
-        if not (losses := self._losses(down)):
+        if not (losses := self._losses(self._unheard(down))):
             return {}
         done_with = unneeded(plan)
         for output, lost in losses.items():
@@ -66,6 +66,14 @@ class Losses:
         due = {node: lost for node, lost in news.items() if self._is_due(node, lost)}
         self._told.update((node, (lost, state.now_s)) for node, lost in due.items())
         return {node: SuspectCopies(lost, plan.job) for node, lost in due.items()}
+
+    def _unheard(self, down: dict[str, float]) -> dict[str, float]:
+        """Leave out the stations of which only the passes fail. Their heartbeats show that they have lost nothing."""
+        state = self._state
+        silent = state.silent_since_s() if down else {}
+        return {
+            node: at_s for node, at_s in down.items() if node in silent or not state.fleet.is_station(node)
+        }
 
     def _follow(self, plan: Plan) -> None:
         """Index a new plan. Every report on the job asks for notices, which must not take a walk through all of it."""

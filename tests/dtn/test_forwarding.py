@@ -91,3 +91,24 @@ def test_a_control_bundle_left_over_from_a_sound_window_stays_with_that_peer(
     assert [(control_bundle.route, control_bundle.avoid) for control_bundle in post.waiting] == [
         ((hop("b", waits_for_s),), ())
     ]
+
+
+@pytest.mark.parametrize(
+    ("now_s", "booked_s", "is_sent"),
+    [(599, 610, False), (500, 610, True), (599, 0, True)],
+    ids=["early as it closes", "early with time to spare", "late in its own"],
+)
+def test_a_control_bundle_waits_for_its_own_window_rather_than_take_one_that_is_closing(
+    now_s: float, booked_s: float, is_sent: bool
+) -> None:
+    sent = []
+    host = SimpleNamespace(name="a", now=lambda: now_s, transmit=lambda peer, _: sent.append(peer))
+    links = Links(host, small(), SimpleNamespace(), Bookings(host, small(), 1))
+    post = Forwarder(host, links, "a", pytest.fail)
+    links.opened(closing := Contact("b", 0, 600, 100))
+    post.forward(ControlBundle("a", "b", 9000, b"", (hop("b", booked_s),)))
+    assert sent == ["b"] * is_sent
+    links.closed(closing, broken=False)
+    links.opened(Contact("b", 610, 1200, 100))
+    post.review()
+    assert sent == ["b"]

@@ -55,7 +55,7 @@ class Forwarder:
     def forward(self, bundle: ControlBundle) -> None:
         if route := self._by_hail(bundle.destination):
             self._transmit(replace(bundle, route=route))
-        elif bundle.route and self._can_reach(bundle.route[0].to):
+        elif bundle.route and self._can_take(bundle.route[0]):
             self._transmit(bundle)
         elif not bundle.route or self._links.is_gone(bundle.route[0]):
             self._reroute(bundle)
@@ -69,8 +69,8 @@ class Forwarder:
         for bundle in (*waiting, *returned):
             self.forward(bundle)
 
-    def _can_reach(self, peer: str) -> bool:
-        return peer in self._links.up or peer in self._links.hails
+    def _can_take(self, hop: Hop) -> bool:
+        return self._links.can_take_now(hop)
 
     def _transmit(self, bundle: ControlBundle) -> None:
         self._host.transmit(bundle.route[0].to, bundle)

@@ -94,6 +94,16 @@ class Links:
         contact = self.up.get(hop.to)
         return hop.to in self.on_line if contact is None else contact.start_s == hop.opens_s
 
+    def can_take_now(self, hop: Hop) -> bool:
+        """Return whether a control bundle should make this hop at once, which may be before its own contact.
+
+        An earlier contact will not do once it is in its closing guard, where the bundle could be lost unnoticed.
+        """
+        if (contact := self.up.get(hop.to)) is None:
+            return hop.to in self.hails
+        is_closing = self._host.now() > contact.end_s - self._fleet.settings.close_guard_s
+        return not (is_closing and hop.opens_s > contact.start_s)
+
     def is_gone(self, hop: Hop) -> bool:
         """Return whether the hop's contact is over, failed or cancelled, or is a pass that began without this node."""
         if self.is_cancelled(hop.to, hop.opens_s):

@@ -18,7 +18,7 @@ from overfly.imaging.raster import Shot
 from overfly.model import codec
 from overfly.model.errors import OverflyError
 from overfly.model.fleets.fleet import GROUND, Fleet
-from overfly.model.jobs.plan import Route, Task
+from overfly.model.jobs.plan import Hop, Route, Task
 from overfly.model.messaging.bundles import ControlBundle
 from overfly.model.messaging.messages import Command
 from overfly.model.messaging.previews import SIZE_SHARE, Preview
@@ -69,8 +69,8 @@ class PreviewRelay(Forwarder):
         room_mb = min(STORE_SHARE * store_mb, store_mb - self._store.used_mb)
         return sum(mb for mb, _ in sizes) <= room_mb and sum(real for _, real in sizes) <= MOST_BYTES
 
-    def _can_reach(self, peer: str) -> bool:
-        return peer in self._links.up
+    def _can_take(self, hop: Hop) -> bool:
+        return hop.to in self._links.up
 
     def _by_hail(self, destination: str) -> Route | None:
         return None

@@ -666,6 +666,7 @@
 | [what the check still lets through](what-the-check-still-lets-through.md) | open |
 | [room is called taken after it is free](room-is-called-taken-after-it-is-free.md) | open |
 | [a missed pass counted as a lost copy](a-missed-pass-counted-as-a-lost-copy.md) | its spare took a booked slot |
+| [a repair booked room for data that had gone](a-repair-booked-room-for-data-that-had-gone.md) | it displaced other jobs |
 | [a spare pressed for a copy that was not lost](a-spare-pressed-for-a-copy-that-was-not-lost.md) | open |
 | [spares outran their deletion](spares-outran-their-deletion.md) | open |
 | [a new leader takes a released input for lost](a-new-leader-takes-a-released-input-for-lost.md) | open |

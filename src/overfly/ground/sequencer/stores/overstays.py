@@ -125,7 +125,9 @@ class Overstays:
             self._state.now_s,
             self._state.fleet.capabilities[node].storage_mb - sum(unbooked_mb.values()),
         )
-        rooms = {key: self._rooms(key, node) for key, job in self._jobs.items() if node in job.live.relied_on}
+        rooms = {
+            key: self._needed(key, node) for key, job in self._jobs.items() if node in job.live.relied_on
+        }
         held_mb = self._state.stores.held_mb(node)
         while (
             full_s := _first_full_s([r for own in rooms.values() for r in own], free_mb, now_s)
@@ -151,6 +153,18 @@ class Overstays:
             self._shards.of(key).send(
                 RoomTaken(key, self._jobs[key].live.plan.revision, node, need_s, takers)
             )
+
+    def _needed(self, key: str, node: str) -> list[_Room]:
+        """As `_rooms`, without the room of data that the store has since reported to be gone.
+
+        A repair books all that the store's last report had, until past the job's deadline if it has no more use for it.
+        """
+        stores, due_s, rooms = self._state.stores, self._jobs[key].record.due_s, self._rooms(key, node)
+        left = [r for r in rooms if r.is_sunk and r.start_s < stores.reported_s(node) and r.end_s > due_s]
+        held_mb, booked_mb = stores.held_mb(node).get(key, 0), sum(room.size_mb for room in left)
+        share = held_mb / booked_mb if held_mb < booked_mb else 1
+        smaller = {room: room._replace(size_mb=share * room.size_mb) for room in left}
+        return [smaller.get(room, room) for room in rooms]
 
     def _rooms(self, key: str, node: str) -> list[_Room]:
         """Return what the job's plan needs of a store. Room that it only may have yet to vacate is left out."""

@@ -42,3 +42,8 @@ check, with 5 such events and not 46. The first slots that were lost had no read
 - A reader is refused if its source has not been admitted yet, so the two cannot be sent in one batch.
 - `overfly check` cannot see whose job a source was, since a record's clients have no names. Tests hold that rule.
 - A joined `change` lacks the `quality` band of its parts.
+
+## Two wrong answers that a tester found
+
+- `change` over a product marked 30 to 55 of 26,000 pixels of unchanged ground, since a product does not say by which steps it was made, and the baseline must be made alike. Such a job is now refused.
+- An order's joined detections had each object on a seam twice. Detections are no longer joined, and each part has its own file.

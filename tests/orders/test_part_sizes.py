@@ -8,14 +8,14 @@ from overfly.imaging.extent import empty_pixels
 from overfly.imaging.footprints import ground_of
 from overfly.imaging.grid import MAX_EMPTY_PIXELS
 from overfly.model.errors import InputError
-from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.fleet import Fleet, OpCost
 from overfly.model.jobs.job import Job
 from overfly.model.jobs.job_format import job_to_json, output_sizes_mb, parse_job
 from overfly.orders.geojson import parts_of
 from overfly.orders.part_sizes import Sizes, cut_to_size, tile_pixels
 from overfly.orders.parts import Cut, cut_into_parts
 from overfly.orders.recipes import Terms, job_over
-from overfly.orders.resolution import parts_mb, resolutions_m
+from overfly.orders.resolution import joinable, parts_mb, resolutions_m
 from tests.fleets import small
 from tests.swarm.fleets import fleet_of
 
@@ -63,3 +63,9 @@ def test_no_part_of_a_diagonal_corridor_loses_its_resolution() -> None:
 def test_an_area_that_needs_too_many_parts_is_refused() -> None:
     with pytest.raises(InputError, match="resolution_m: is too fine"):
         cut_for(small(), shapely.box(22, 39, 24, 41), 1e6)
+
+
+def test_only_images_are_joined_since_an_object_on_a_seam_would_count_twice() -> None:
+    fleet = fleet_of("ground")
+    fleet = replace(fleet, ops={**fleet.ops, "ships": OpCost(40, 0.01, yields="detections")})
+    assert joinable(fleet, ["mosaic", "ships"]) == ["mosaic"]

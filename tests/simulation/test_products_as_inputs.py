@@ -38,7 +38,7 @@ def test_a_joined_product_is_on_time_and_equals_its_inputs_merged_directly(
 def test_a_chain_of_readers_a_bare_copy_and_a_job_with_a_capture_of_its_own_are_delivered(
     tmp_path: Path,
 ) -> None:
-    mixed = reader("joined", key="mixed", op="change")
+    mixed = reader("joined", key="mixed", op="orthorectify")
     mixed["steps"][1]["inputs"] = ["joined", "cap"]
     mixed["steps"].append({"id": "cap", "op": "capture", "lat": -20, "lon": -140, "size_mb": 300})
     stage = Reading(tmp_path, reader("west", "east"), mixed, reader("west", key="copy", op=None))
@@ -70,7 +70,7 @@ def test_a_reader_waits_for_an_object_store_that_is_down_and_names_it(tmp_path: 
 def test_a_fault_that_sets_a_source_back_is_a_cause_for_its_reader_and_for_that_ones_reader(
     tmp_path: Path,
 ) -> None:
-    stage = Reading(tmp_path, reader("west", "east"), reader("joined", key="second", op="change"))
+    stage = Reading(tmp_path, reader("west", "east"), reader("joined", key="second", op="orthorectify"))
     stage.until("booked", job="second")
     camera = stage.plan("west").tasks[0].node
     stage.strike("dropout", camera, for_s=7200)
@@ -81,7 +81,7 @@ def test_a_fault_that_sets_a_source_back_is_a_cause_for_its_reader_and_for_that_
 
 
 def test_a_reader_fails_with_the_reason_of_a_source_that_has_no_product(tmp_path: Path) -> None:
-    stage = Reading(tmp_path, reader("west", "east"), reader("joined", key="second", op="change"))
+    stage = Reading(tmp_path, reader("west", "east"), reader("joined", key="second", op="orthorectify"))
     stage.until("booked", job="second")
     assert stage.ask(stage.leader(), "cancel", "west").code == 200
     stage.run(60)
@@ -154,6 +154,7 @@ def test_another_analysts_job_is_refused_in_the_words_for_one_that_does_not_exis
     [
         ("five-sites", reader("west"), 422, "has no `[ground]`"),
         ("ground", reader("joined"), 422, "this job's own key"),
+        ("ground", reader("west", op="change"), 422, "change cannot read another job's product"),
         ("ground-lines-only", reader("west"), 409, "processors"),
     ],
 )

@@ -14,6 +14,8 @@ from tests.swarm.trial import Event, Outcome, Trial
 
 LATER_S = (0, 20, 20, 300, 1500, 4000, 7000)
 """How long after the last of its sources a reader is submitted."""
+_OPS = tuple("orthorectify" if op == "change" else op for op in OPS)
+"""`change` cannot read a product."""
 
 
 def with_readers(rng: Random, workload: Sequence[Submission]) -> list[Submission]:
@@ -38,10 +40,10 @@ def _reader(rng: Random, key: str, sources: list[str], captures: list[Json]) -> 
     steps += [{"id": "cap", "op": "capture", **{name: step[name] for name in plain}} for step in captures]
     ends = [step["id"] for step in steps]
     for i in (i for i in range(len(ends)) if rng.random() < 0.3):
-        steps.append({"id": f"own{i}", "op": rng.choice(OPS), "inputs": [ends[i]]})
+        steps.append({"id": f"own{i}", "op": rng.choice(_OPS), "inputs": [ends[i]]})
         ends[i] = f"own{i}"
     for i in range(rng.choice((0, 1, 1, 2)) or len(ends) > 1):
-        steps.append({"id": f"all{i}", "op": rng.choice(OPS) if i else "mosaic", "inputs": ends})
+        steps.append({"id": f"all{i}", "op": rng.choice(_OPS) if i else "mosaic", "inputs": ends})
         ends = [f"all{i}"]
     return {
         "key": key,

@@ -34,10 +34,13 @@ def resolutions_m(fleet: Fleet) -> dict[str, float]:
 
 
 def joinable(fleet: Fleet, recipes: Iterable[str]) -> list[str]:
-    """Return the recipes whose products a mosaic at a station can join."""
+    """Return the recipes whose products a mosaic at a station can join.
+
+    Detections cannot be joined, since an object on a seam would count once for each part.
+    """
     has_processors = any(station.processors for station in fleet.stations)
     return [
-        it for it in recipes if has_processors and fleet.ops[recipe_named(it).chain[-1]].yields != "layers"
+        it for it in recipes if has_processors and fleet.ops[recipe_named(it).chain[-1]].yields == "raster"
     ]
 
 

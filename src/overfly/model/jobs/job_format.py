@@ -201,7 +201,9 @@ def parse_job(raw: object, fleet: Fleet) -> Job:
     job = _parse_form(raw, fleet)
     for step in job.product_steps:
         _check_product_step(job, step, fleet)
-    if not job.product_steps:
+    if job.product_steps:
+        _check_no_change_of_a_product(job)
+    else:
         check_outputs(job, fleet)
     for step in job.steps:
         if step.max_cloud_percent is not None:
@@ -374,6 +376,18 @@ def _check_product_step(job: Job, step: Step, fleet: Fleet) -> None:
         )
     if step.job == job.key:
         raise InputError(f"step {step.id!r}: `job` is this job's own key; name the job that makes the input")
+
+
+def _check_no_change_of_a_product(job: Job) -> None:
+    from_products = set[str]()
+    for step in job.steps:
+        if step.op == PRODUCT or not from_products.isdisjoint(step.inputs):
+            from_products.add(step.id)
+            if step.op == "change":
+                raise InputError(
+                    f"step {step.id!r}: change cannot read another job's product, since it must make its baseline by "
+                    "the same steps as the picture; put the change in the job that captures the place"
+                )
 
 
 def _check_cloud_limit(job: Job, capture: Step, fleet: Fleet) -> None:

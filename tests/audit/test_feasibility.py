@@ -225,7 +225,8 @@ def test_a_control_site_is_an_excuse_only_if_the_job_had_to_wait_for_it(draft: D
 
 
 @pytest.mark.parametrize(
-    ("booked_s", "struck_s", "is_excused"), [(10.5, 15, False), (80, 15, True), (80, 140, False)]
+    ("booked_s", "struck_s", "is_excused"),
+    [(10.5, 15, False), (80, 15, True), (80, 70, False), (80, 140, False)],
 )
 def test_a_site_is_an_excuse_while_an_admitted_job_waits_for_its_shard(
     draft: Draft, booked_s: float, struck_s: float, is_excused: bool

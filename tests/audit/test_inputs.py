@@ -161,6 +161,25 @@ def test_a_source_without_a_cause_excuses_no_reader(set_back: Path, tmp_path: Pa
     assert f"{Rule.LATE}: job joined" in doctored(set_back, tmp_path, innocent)
 
 
+@pytest.mark.parametrize("is_only_delayed", [False, True])
+def test_a_source_that_was_only_delayed_excuses_no_reader_that_fails(
+    set_back: Path, tmp_path: Path, is_only_delayed: bool
+) -> None:
+    def failing(line: Line) -> list[Line]:
+        if (line.get("event"), line.get("job")) == ("delivered", "joined"):
+            return [
+                {name: line[name] for name in ("t", "node", "job")} | {"event": "failed", "reason": "late"}
+            ]
+        if line.get("key") == "joined" and line.get("status") == "delivered":
+            return [line | {"status": "failed", "reason": "late"}]
+        if is_only_delayed and line.get("event") == "fault":
+            lag = line | {"event": "disturbance", "kind": "lag", "nodes": [line["node"]]}
+            return [lag] if line["phase"] == "begin" else []
+        return [line]
+
+    assert (f"{Rule.FAILED}: job joined" in doctored(set_back, tmp_path, failing)) == is_only_delayed
+
+
 def test_no_setback_is_passed_on_that_no_source_has_had(calm: Path, tmp_path: Path) -> None:
     def claiming(line: Line) -> list[Line]:
         claim = {"event": "failure", "kind": "input_set_back", "about": [], "jobs": ["joined"], "by": "west"}

@@ -7,6 +7,7 @@ from random import Random
 from typing import Any
 
 from overfly.ground.records.schema import HEAD, LIVE, NEEDED, TOMBSTONE, decode_live, head_of
+from overfly.model.timeouts import SILENT_WALL_S
 from overfly.workloads.workload import Submission
 from tests.swarm.fleets import fleet_of
 from tests.swarm.jobs import LONGEST_DEADLINE_S, OPS, Json
@@ -68,14 +69,27 @@ def reading(seed: int, base: type[Trial]) -> type[Trial]:
                 folder, shape, with_readers(rng, workload) if has_ground else workload, *given, **more
             )
             self._taken_away: dict[str, str] = {}
+            self._untrue: list[str] = []
             self._sources: dict[str, list[str]] = {}
             self._inner_commit, self.world.cluster.commit = self.world.cluster.commit, self._watch_sources
             self.listeners.append(self._note_store_down)
 
         def _note_store_down(self, event: Event) -> None:
-            """An outage of the object store counts as a fault each time that it holds a reader up."""
-            if event.get("kind") == "input_unreadable" and self.world.bucket.is_down:
-                self.other_faults_s.append(event["t"])
+            """An outage of the object store counts as one fault once it holds a reader up.
+
+            The check takes a site's word for such an outage, so that word is held to the truth here.
+            """
+            if event.get("kind") != "input_unreadable":
+                return
+            since_s = event["t"] - SILENT_WALL_S * self.world.timeline.speed
+            begun_s = [
+                from_s
+                for from_s, until_s in self.store_outages
+                if from_s <= event["t"] and since_s <= until_s
+            ]
+            if not begun_s:
+                self._untrue.append(f"sources: the object store was up at {event}")
+            self.other_faults_s += [at_s for at_s in begun_s if at_s not in self.other_faults_s]
 
         def _watch_sources(
             self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Sequence[str]
@@ -115,7 +129,7 @@ def reading(seed: int, base: type[Trial]) -> type[Trial]:
                 if cluster.get(NEEDED + it.key)
             ]
             read = sum(it.key.startswith("reader") and it.status == "delivered" for it in self.records())
-            problems = [*outcome.problems, *self._taken_away.values(), *held]
+            problems = [*outcome.problems, *self._taken_away.values(), *self._untrue, *held]
             return Outcome(problems, outcome.figures | {"readers_delivered": read})
 
     return ReadingTrial

@@ -54,9 +54,9 @@ def removing(seed: int, base: type[Trial]) -> type[Trial]:
             copies = f"product_copies = {min(3, len(fleet_of(shape).sites))}"
             with with_settings(rng.choice(("", "", copies, OBJECT_STORE))):
                 super().__init__(folder, shape, *given, **more)
-            for is_down, at_s in zip(
-                (True, False) * 2, sorted(rng.sample(range(SPAN_S - 3600), 4)), strict=True
-            ):
+            turns_s = sorted(rng.sample(range(SPAN_S - 3600), 4))
+            self.store_outages += zip(turns_s[::2], turns_s[1::2], strict=True)
+            for is_down, at_s in zip((True, False) * 2, turns_s, strict=True):
                 self.world.timeline.at(at_s, partial(setattr, self.world.bucket, "is_down", is_down))
             self._watch = RemovalWatch(self)
             self._deleted_share, self._strikes = rng.choice((0.2, 0.6, 1)), rng.choice((0, 1, 3))

@@ -138,6 +138,8 @@ class Trial:
         self.events: list[Event] = []
         self.other_faults_s: list[float] = []
         """When faults struck that a record has no line for."""
+        self.store_outages: list[tuple[float, float]] = []
+        """From when until when the object store is down."""
         self.listeners: list[Callable[[Event], None]] = [raise_internal_error]
         self.busy_until_s = max(workload[-1].at_s, noise.until_s if noise else 0, *(s.from_s for s in shifts))
         """No job comes and no fault ends after this."""

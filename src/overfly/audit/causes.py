@@ -37,6 +37,7 @@ from overfly.model.jobs.job import CAPTURE, DOWNLINK, PRODUCT
 
 CHANGES = {ORBIT_CHANGED: orbit_objection, PASS_DENIED: denial_objection}
 SPECIFIC = KINDS | {*CHANGES, *TAKINGS}
+UNREADABLE = "input_unreadable"
 _TAKE_COPIES = "dropout", "rollback", "damage", "corrupt"
 NO_FAULT = "names no node that had had a fault"
 
@@ -113,7 +114,7 @@ def was_out_of_reach(audit: Audit, source: JobLog, failure: Failure) -> bool:
 
     A record has no outages of an object store, so a site is believed that blames one for an input which has gone there.
     """
-    if (failure.kind, failure.by) == ("input_unreadable", source.key) and audit.fleet.settings.product_store:
+    if (failure.kind, failure.by) == (UNREADABLE, source.key) and audit.fleet.settings.product_store:
         is_troubled = any(
             audit.outages.during(site, source.accepted_s, failure.t, TROUBLES) for site in audit.fleet.sites
         )

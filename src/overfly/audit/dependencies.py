@@ -11,7 +11,7 @@ from overfly.audit.events import Booked, Ordered, Replanned, Stored
 from overfly.audit.forgotten import forgotten_contacts_s
 from overfly.audit.holdings import usable_changes
 from overfly.audit.job_log import ANSWERED, JobLog
-from overfly.audit.outages import DISTURBANCES, KILLS, NO_CONTACT, STOPS, Outage
+from overfly.audit.outages import DISTURBANCES, KILLS, NO_CONTACT, STOPS, TROUBLES, Outage
 from overfly.audit.tolerance import SIZE_MB, SKEW_S
 
 
@@ -203,9 +203,12 @@ class Dependencies:
             if call.sent <= (log.admission.sent if log.admission else log.ended_s)
             if call.code not in ANSWERED or call.returned - call.sent > audit.tolerance.act_s
         ]
-        if log.admission and plans and plans[0].t - log.admission.returned > audit.tolerance.store_s:
-            # Its shard was out, which ground control takes a moment to notice.
-            waits.append(Span(log.admission.sent - audit.tolerance.act_s / 2, plans[0].t))
+        if log.admission and plans:
+            # Its shard may have been out, which ground control takes a moment to notice.
+            from_s = log.admission.sent - audit.tolerance.act_s / 2
+            due_s = log.admission.returned + audit.tolerance.store_s
+            if plans[0].t > due_s and self._was_control_troubled(from_s, due_s):
+                waits.append(Span(from_s, plans[0].t))
         if log.ended_s - self.left_orbit_s > SKEW_S:
             waits.append(Span(self.left_orbit_s, log.ended_s))
         if log.ending == "failed":
@@ -217,6 +220,15 @@ class Dependencies:
             if due_s := plan.uplink_s:
                 for site in self._commanding_sites(plan, due_s, following.t if following else math.inf):
                     self._served[site].append(Span(due_s, due_s + SKEW_S))
+
+    def _was_control_troubled(self, from_s: float, until_s: float) -> bool:
+        """Return whether a control site was out, recovering or behind. A wait that began without that is a bug."""
+        audit, sites = self._audit, self._audit.fleet.sites
+        outages = (outage for _, outage in audit.outages.causes(sites, until_s) if outage.kind in TROUBLES)
+        lags = (lag for site in sites for lag in audit.overruns_of[site])
+        return any(self._back_s(outage) >= from_s for outage in outages) or any(
+            lag.t - lag.lag_s <= until_s and lag.t >= from_s for lag in lags
+        )
 
     def _commanding_sites(self, plan: Booked, due_s: float, replaced_s: float) -> Sequence[str]:
         """Return the sites that a plan needs when its commands, which were held back, are due.

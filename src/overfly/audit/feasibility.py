@@ -17,6 +17,7 @@ Nothing in orbit excuses a job whose product was on the ground in good time.
 Cloud over a capture that asked for a limit excuses both: see `cloud.py`. So do the other true causes of `causes.py`.
 
 What would excuse a job excuses those that read its product, if an event names them too. Those fail when it does.
+A source that was only delayed, or an object store that did not answer, excuses no reader that has failed.
 
 No failure event may name a job that nothing has set back, however punctual it is. No run may have an `internal_error`.
 """
@@ -27,6 +28,7 @@ from overfly.audit.causes import (
     CHANGES,
     NO_FAULT,
     SPECIFIC,
+    UNREADABLE,
     Causes,
     named_faults,
     plug_in_failed,
@@ -99,8 +101,11 @@ def _is_excused_by_source(audit: Audit, log: JobLog, source: JobLog) -> bool:
         if failure.t <= log.ended_s + SKEW_S
         if failure.t <= log.due_s + audit.tolerance.act_s or _ground_was_recovering(audit, failure.t, [])
     ]
-    if any(was_out_of_reach(audit, source, failure) for failure in named):
+    has_failed = log.ending == "failed"
+    if any(was_out_of_reach(audit, source, it) for it in named if not (has_failed and it.kind == UNREADABLE)):
         return True
+    if has_failed and not _had_more_than_delays(audit, source):
+        return False
     blamed = {node for failure in audit.setbacks[source.key] for node in failure.about}
     blamed.update(node for repair in source.all(Replanned) for node in repair.about)
     is_passed_on = any(
@@ -111,6 +116,17 @@ def _is_excused_by_source(audit: Audit, log: JobLog, source: JobLog) -> bool:
         not blamed.isdisjoint(node for node, _ in named_faults(audit, it)) for it in named
     )
     return is_named and source.ended_s > log.submitted_s and _is_excused(audit, source)
+
+
+def _had_more_than_delays(audit: Audit, log: JobLog) -> bool:
+    """Return whether the job, or one that it reads, was named for anything that may cost more than time."""
+    return (
+        any(failure.kind in SPECIFIC for failure in audit.setbacks[log.key])
+        or any(o.kind not in DELAYS for it in audit.setbacks[log.key] for _, o in named_faults(audit, it))
+        or bool(cloudy_looks(audit, log))
+        or log.ending == "failed"
+        or any(_had_more_than_delays(audit, source) for source in audit.sources_of(log))
+    )
 
 
 def _flag_unexcused(audit: Audit, log: JobLog) -> None:

@@ -325,8 +325,8 @@ def test_a_job_that_has_no_history_since_a_loss_is_backed_up_and_restored(tmp_pa
 def test_a_restore_onto_a_full_disk_says_so_and_leaves_nothing(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    def with_no_room(path: Path) -> sqlite3.Connection:
-        db = connect(path)
+    def with_no_room(path: Path, cluster: str) -> sqlite3.Connection:
+        db = connect(path, cluster)
         db.execute("PRAGMA max_page_count = 1")
         return db
 

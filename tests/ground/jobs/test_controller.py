@@ -182,7 +182,13 @@ def test_a_plug_in_that_is_heard_to_have_failed_during_a_repair_still_fails_the_
 
 def test_a_new_leader_repeats_the_end_of_a_job_that_its_predecessor_wrote() -> None:
     job = Transcript(replace(RECORD, status="delivered", delivery=DELIVERY, ended_s=0))
-    assert job.on(Started(is_inherited=True)) == ["log delivered", "answer", "end to merger", "close"]
+    assert job.on(Started(is_inherited=True)) == [
+        "log delivered",
+        "answer",
+        "end to camera",
+        "end to merger",
+        "close",
+    ]
 
 
 def test_a_leader_that_has_resigned_does_nothing_more() -> None:

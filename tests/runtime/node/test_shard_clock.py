@@ -1,5 +1,6 @@
 import asyncio
 import math
+from functools import partial
 from unittest.mock import Mock
 
 import pytest
@@ -15,5 +16,8 @@ def test_a_shard_says_nothing_and_ends_once_its_clock_has_stepped(
 ) -> None:
     monkeypatch.setattr(asyncio, "get_running_loop", lambda: Mock(call_later=lambda _, callback: callback()))
     host, stream = Mock(_started_s=100, speed=1, clock=Mock(stepped_s=lambda: stepped_s)), Mock()
+    host._has_steady_clock = partial(ShardProcessHost._has_steady_clock, host)
     ShardProcessHost._send_unless_stepped(host, stream, Mock())
-    assert (stream.send.called, host.end.called) == (may_speak, not may_speak)
+    ShardProcessHost.tell(host, "svalbard", b"a command")
+    assert stream.send.called == host._stations.tell.called == may_speak
+    assert host.end.called != may_speak

@@ -70,9 +70,8 @@ class Announcements:
         state, plan, delivery = self._state, live.plan, record.delivery
         self._actions += act.Log(end_event(record, _chosen_start_s(record, live))), act.AnswerCancellations()
         holders = {*self._commands.latest, *self._telemetry.satellites, *(copy.node for copy in plan.copies)}
-        holders.update(
-            task.node for task in plan.tasks
-        )  # A job that is inherited after its end has no commands.
+        # A job that is inherited after its end has no commands.
+        holders.update(task.node for task in plan.tasks)
         holders.update(
             node for transfer in plan.transfers for node in (transfer.source, transfer.destination)
         )

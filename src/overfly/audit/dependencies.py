@@ -206,8 +206,8 @@ class Dependencies:
         if log.admission and plans:
             # Its shard may have been out, which ground control takes a moment to notice.
             from_s = log.admission.sent - audit.tolerance.act_s / 2
-            due_s = log.admission.returned + audit.tolerance.store_s
-            if plans[0].t > due_s and self._was_control_troubled(from_s, due_s):
+            booked_by_s = log.admission.returned + audit.tolerance.store_s
+            if plans[0].t > booked_by_s and self._was_control_troubled(from_s, booked_by_s):
                 waits.append(Span(from_s, plans[0].t))
         if log.ended_s - self.left_orbit_s > SKEW_S:
             waits.append(Span(self.left_orbit_s, log.ended_s))

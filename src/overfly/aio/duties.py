@@ -7,6 +7,8 @@ import asyncio
 from collections.abc import Coroutine
 from typing import Any
 
+from overfly.aio.loop_errors import report_loop_error
+
 _running: set[asyncio.Task[None]] = set()
 
 
@@ -26,7 +28,7 @@ async def until_a_duty_fails(work: Coroutine[object, None, None]) -> None:
 
     def handle(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
         if "duty" not in context or failures:
-            return loop.default_exception_handler(context)
+            return report_loop_error(loop, context)
         failures.append(context["exception"])
         task.cancel()
 

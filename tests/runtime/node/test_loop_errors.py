@@ -41,8 +41,11 @@ async def errors_that_crash(error: Exception | None) -> list[BaseException]:
     return crashes
 
 
-def test_a_write_to_a_connection_that_has_closed_does_not_end_the_node() -> None:
+def test_a_write_to_a_connection_that_has_closed_does_not_end_the_node(
+    caplog: pytest.LogCaptureFixture,
+) -> None:
     assert uvloop.run(errors_that_crash(None)) == []
+    assert not caplog.records
 
 
 def test_any_other_error_on_a_connection_ends_the_node() -> None:

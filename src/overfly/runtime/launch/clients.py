@@ -18,6 +18,7 @@ import msgspec
 import uvloop
 from yarl import URL
 
+from overfly.aio.loop_errors import report_loop_error
 from overfly.model import codec
 from overfly.model.calls.confirming import HEADER, MAX_QUESTIONS, QUESTION, WAITED, confirming
 from overfly.model.fleets.fleet_file import texts_of
@@ -158,6 +159,7 @@ class Clients:
         self._closing.set()
 
     async def _play(self) -> None:
+        asyncio.get_running_loop().set_exception_handler(report_loop_error)
         deployment = self._deployment
         trust = ssl.create_default_context(cafile=deployment.authority) if deployment.authority else True
         session = aiohttp.ClientSession(

@@ -13,6 +13,7 @@ from functools import partial
 from typing import Any, NoReturn
 
 from overfly.aio.large_blocks import give_back_large_blocks
+from overfly.aio.loop_errors import is_closed_connection, report_loop_error
 from overfly.contacts.notices import COMMITTED, NoticeFile
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.products.objects import owner_of
@@ -329,10 +330,9 @@ def crash_on_loop_errors(crash: Callable[[BaseException], NoReturn]) -> None:
             "aclose(): asynchronous generator is already"
         ):
             return
-        # uvloop raises a plain RuntimeError if a connection closes while a TLS read of it is still queued.
-        was_closed = "transport" in context and str(error).endswith("the handler is closed")
-        if error is None or (isinstance(error, ConnectionError) and "duty" not in context) or was_closed:
-            loop.default_exception_handler(context)
+        is_lost = isinstance(error, ConnectionError) and "duty" not in context
+        if error is None or is_lost or is_closed_connection(context):
+            report_loop_error(loop, context)
         else:
             crash(error)
 

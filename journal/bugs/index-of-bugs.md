@@ -674,3 +674,4 @@
 | [a test passed only on a slow host](a-test-passed-only-on-a-slow-host.md) | any overrun excused any late client |
 | [tests that raced their fleets](tests-that-raced-their-fleets.md) | one deleted before an upload had ended, and one had its faults due too soon |
 | [a booked overflight was called missing](a-booked-overflight-was-called-missing.md) | the refusal named the longest delay, and not the one that made the job late |
+| [five sites once made no snapshot](five-sites-once-made-no-snapshot.md) | not traced, and not seen again in 379 starts |

@@ -12,6 +12,7 @@ import socket
 import subprocess
 import sys
 import time
+from collections import Counter
 from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, Self
@@ -95,6 +96,19 @@ class Sites:
         for name in names:
             command = [sys.executable, "-m", "tests.cluster.etcd_site", str(self.root), name, *arguments]
             self.processes[name] = subprocess.Popen(command, cwd=Path(__file__).parents[2], process_group=0)
+
+    def account(self) -> str:
+        """Return what each site has done so far, for the message of a wait that has failed."""
+        lines = []
+        for name in self.names:
+            events = [
+                json.loads(line)
+                for line in (self.root / f"{name}.jsonl").read_text().split("\n")[:-1]
+                if line
+            ]
+            own = [event for event in events if event["event"] not in ("wrote", "read")]
+            lines.append(f"{name}: {dict(Counter(event['event'] for event in events))}, lately {own[-8:]}")
+        return "\n".join(lines)
 
     def kill(self, names: Iterable[str]) -> None:
         names = list(names)

@@ -28,10 +28,14 @@ def make_the_log_long(sites: Sites, names: str) -> None:
 def busy_sites(root: Path, count: int, writers: int) -> Iterator[Sites]:
     """With jobs that were delivered so long ago that etcd has since made a snapshot."""
     with Sites(root, count, value_bytes=10, write_gap_s=0.005, writers=writers, jobs=JOBS) as sites:
-        wait_until(
-            lambda: all(list(root.glob(f"{name}/member-*/member/snap/*.snap")) for name in sites.names),
-            "snapshots",
-        )
+        try:
+            wait_until(
+                lambda: all(list(root.glob(f"{name}/member-*/member/snap/*.snap")) for name in sites.names),
+                "snapshots",
+            )
+        except AssertionError as error:
+            error.add_note(sites.account())
+            raise
         yield sites
 
 

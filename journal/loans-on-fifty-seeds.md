@@ -21,4 +21,4 @@ A *gap* is the time for which a piece in orbit had one holder, after its second 
 They are not deleted yet, because the trial is no design. It lets any lone piece take booked room, even with no fault, and promise 5 allows that only to a copy that replaces a lost one.
 The replacement must say what a lone piece does that has lost nothing.
 
-Two seeds are open bugs. On 3000107 a `missed_contact` names a job that no fault had touched, with loans and without. On 3000115 a piece keeps five holders for three hours, only with loans.
+Two seeds are open bugs. On 3000107 a `missed_contact` names a job that no fault had touched, with loans and without. On 3000115 a piece keeps five holders for three hours, only with loans. That one passes at `d2fa2dac`, probably by drift.

@@ -81,3 +81,15 @@ Those are two runs of `517e0df2`. The other four printed nothing, probably becau
 
 At real distances, in one run of `d2bcf604`'s behaviour on three busy cores: an admission took 3.2 s at the leader's site and 3.5 s at the farthest, at the median. A status took 0.18 to 0.40 s, and up to 0.88 at p99.
 Three batches of 200 had 299 jobs decided and 115 answers of 503 after 120 s. With 470 live jobs, a killed leader made a client wait 6.8, 12.6 and 7.7 s.
+
+## After steps 1 to 3, and admission with one owner
+
+These are single runs at `d2fa2dac` with its later tests, on a borrowed machine of 32 cores that is not the one above. So they were not made in turn with the earlier figures.
+
+    python -m benchmarks stage out/ceiling --times 10 --speeds 0:15 35:20 45:25 55:30 --minutes 65 --planners 10 --partitions 8 --window 25 35
+
+The sequencer took 31 ms a job in minutes 25 to 35, against 39 and 43. It kept up with 29 jobs a second, and answered at most 31. Beyond that its rate fell to 12, so overload still feeds on itself.
+No duty now has over an eighth of it. For each job it still sends the shards 500 signs of life and reports of stores, which step 4 is to put in batches.
+
+After the mass failure, by the command above, 302 of 955 jobs were answered in minutes 45 to 85, against 3 to 45. The worst ten minutes had 17% of their demand, and the queue of repairs had not drained by the end.
+No job was answered for 6.5 s after the kill, against 23 to 69.

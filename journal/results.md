@@ -1,27 +1,34 @@
 # Results since release 0.3.0
 
-Each target stands beside what was measured, and misses are bold. [The benchmarks of ground control](one-machine-for-ground-control.md) and [credits](credits.md) have the methods and every run.
-The redesign of ground control has not begun, so its figures are those to beat.
+Each target stands beside what was measured, and misses are bold. Unless more are named, a figure is one run.
+The methods are in [where the time goes](where-the-time-goes.md), [the benchmarks of ground control](one-machine-for-ground-control.md), [round trips](round-trips.md), [real bytes](real-bytes.md), [set-up](set-up.md), [previews](previews.md) and [credits](credits.md).
 
-| target | asked | measured |
-|---|---|---|
-| The main job's p95, on real processes | at most 65 min | **65.6** at speed 114, in one whole day beside 14 busy test workers, with 10,963 overruns. 12 refused, none late or failed, and the check held. No quiet day was played. Two peak hours on a quiet machine, in turn: 94.4, 92.9 and 94.4 at `a3a915ed`; 92.9, 95.3 and 97.4 now, with the same CPU. |
-| Scripts of the fixed bugs; of the open ones; other programs' cases | all hold | 67 of 67, with nine files adapted; 4 of 4; 38 of 38 |
-| The fault check's seed 7102 | holds | It held twice. **A third run, on the last code, broke:** a site [lost its only name](bugs/a-new-site-had-only-one-name.md) and would not start. |
-| A large order's dry run | within 25% | 201 min quoted, 204 real. Two simulated orders missed, and one on a lagging host did. |
-| The rate under twice the load | 90% | 102%, and calm after 82 s, in one run. It was 37 to 45%. |
-| The rate under ten times the load | 80% | **It still collapses,** on TLS handshakes. |
-| Extra plans for a slow tenth of Kestrel | 250 | **301**, on one seed. It was 510. |
-| The sequencer's CPU for each job, at ten times | 10 ms | **39 and 43** |
-| Its ceiling | 80 jobs a second | **21 to 25** |
-| Admission after the mass failure, at speed 30 | half of the demand | **0.3 to 5%**, in six runs |
-| An admission at real distances: at the leader's site; at a far one | 0.4 s; 0.7 s | **3.2; 3.5** |
-| A status there, p50; p99 | 0.25 s; 0.5 s | **0.18 to 0.40; 0.88** |
-| Three batches of 200 there | 15 s, with no 503 | **not done in 120 s** |
-| A killed leader's pause there, with 470 jobs | 4 s, with 3,000 | **6.8 to 12.6** |
-| CI | 15 min | **18 and 27 min,** both beside other work. It was 29. |
-| The README; the manual | 900; 20,000 words | 799; **20,900**, of which 1,640 are the known issues |
-| Half the CPU, gigabits, set-up, the day in daylight, previews | | not begun |
+| target | asked | measured | before |
+|---|---|---|---|
+| The main job's p95, in a whole quiet day on real processes | at most 65 min | 63.9, with 12 refused and none late or failed; the check held | 63.5 |
+| Its CPU | half | **9,161 s** | 9,205 s |
+| Its speed, with that p95 | 240 | **120.** Asked for 240, it ran at 197 with a p95 of 75. | 192, with 76 |
+| The sequencer's CPU for each job, at ten times | 10 ms | **31** | 39 and 43 |
+| Its ceiling | 80 jobs a second | **about 30** | 21 to 25 |
+| Admission after the mass failure, at speed 30 | half of the demand in any ten minutes | **17% in the worst ten,** and 32% in all | 0.3 to 5% in all |
+| An admission at real distances: at the leader's site; at a far one | 0.4 s; 0.7 s | **0.6; 1.05,** and 0.9; 1.3 with the worst leader | 3.2; 3.5 |
+| A status there, p50; p99 | 0.25 s; 0.5 s | 0.16 to **0.27**, by site; 0.29 to 0.42 | up to 0.40; 0.88 |
+| Three batches of 200 there | 15 s, with no 503 | 10.8 s, with none | over 120 s |
+| A killed leader's pause there | 4 s, with 3,000 jobs | **about 8 s** | 6.8 to 12.6, with 470 |
+| The rate under twice the load; under ten times | 90%; 80% | **not measured since admission was rebuilt** | 102%; a collapse |
+| Extra plans for a slow tenth of Kestrel | 250 | **301** | 301 |
+| One contact with custody, in TLS | 5 Gbit/s | **3.9 to 4.05,** in three pairs | 1.1 |
+| A download; from a site that lacks the product | 8; 5 Gbit/s | 9.5 to 11.3; **4.7** to 5.0 | 3.9; 1.5 |
+| Compiling the kernels; at a second set-up | 45 s; none | 39 s on five cores; none | 165 s; all |
+| `overfly up`: the tutorial; Kestrel | 5 s; 15 s | **7.3 to 8.0; 21 to 27,** on five cores | 8.5; 22 |
+| The first preview at p95 | 25 min | 23.4 to 24.9, in four simulated peaks. No whole day was played. | none |
+| The product's p95 with previews | no worse | **1.3 min higher** in the mean of those four, which may be chance | |
+| Products as inputs | | built, and used on real processes under faults | |
+| A large order's dry run | within 25% | not measured again | 201 min quoted and 204 real, but three other orders missed |
+| The fault check | holds | Four runs held, seed 7102 among them. **One at real distances broke a time limit** on catching up with changes. | 7102 broke once |
+| CI | 15 min | 14.8 min on a quiet machine | 20 min |
+| The README; the manual | 900; 20,000 words | 810; **21,300** | 799; 20,900 |
+| Shared tiles, counter-offers, the day in daylight, the operator's view, the month | | not begun | |
 
 # Results of release 0.3.0
 

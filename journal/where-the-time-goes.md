@@ -6,21 +6,26 @@ The machine on which the work is done is never quiet, so one borrowed machine of
     python -m benchmarks time_spent --fleet kestrel.toml --workload day.jsonl.gz --faults churn.jsonl --speed 120
 
 Each column is one whole day, played to its end, and `overfly check` passed on each. *Before* is `402a67a3`, which behaves as `4dcd0f1e` does.
+*After* is `82d9f995`, which has admission with one owner, the shards' own commands and previews. It ran on another machine of that kind, so small differences say nothing.
 
 ## The run beside its limit
 
 A run is paced by its clock, so the least wall time is the larger of two figures: all of its processor time spread over 32 cores, and the processor time of the sequencer, which is one thread.
 
-| | before, speed 120 | before, asked for 240 |
-|---|--:|--:|
-| wall time, s | 823 | 528, at a mean speed of 192 |
-| all processor time, s | 9,139 | 8,571 |
-| ... spread over 32 cores, s | 286 | 268 |
-| the sequencer's processor time, s | 322 | 295 |
-| **wall time over the limit** | **2.6** | **1.8** |
-| p50 / p95 / p99 of a job's wait, min | 37.5 / **63.5** / 91.1 | 42.4 / **76.2** / 103.5 |
-| refused, late, failed | 12, 0, 0 | 13, 2, 0 |
-| overruns | 1,042 | 7,422 |
+| | before, speed 120 | after, speed 120 | before, asked for 240 | after, asked for 240 |
+|---|--:|--:|--:|--:|
+| wall time, s | 823 | 814 | 528, at a mean speed of 192 | 512, at 197 |
+| all processor time, s | 9,139 | 9,086 | 8,571 | 8,789 |
+| ... of which the contact plan, s | 197 | 4 | 5 | 19 |
+| all of it, spread over 32 cores, s | 286 | 284 | 268 | 275 |
+| the sequencer's processor time, s | 322 | 307 | 295 | 279 |
+| **wall time over the limit** | **2.6** | **2.7** | **1.8** | **1.8** |
+| p50 / p95 / p99 of a job's wait, min | 37.5 / **63.5** / 91.1 | 37.3 / **63.9** / 87.3 | 42.4 / **76.2** / 103.5 | 42.1 / **75.0** / 103.8 |
+| refused, late, failed | 12, 0, 0 | 12, 0, 0 | 13, 2, 0 | 14, 0, 0 |
+| overruns | 1,042 | 1,764 | 7,422 | 11,922 |
+| a submission, typical; slowest 1%, wall ms | 89; 549 | 64; 457 | 38; 2,404 | 57; 2,416 |
+
+The two changes took only 5% off the sequencer here, and nothing off the whole. The rise in overruns is not traced. The tables below are from before, and those from after differ little.
 
 That limit takes today's work as given, and the load as even. The load is not even, so the run that was asked for 240 met the sequencer's limit in the peak.
 The least work that this design needs was estimated at 4,700 s, or 147 s of 32 cores.

@@ -78,3 +78,9 @@ The sums of a restarted satellite, the shared sync and products that keep off th
 `python -m benchmarks slow_machine` gives 301 extra plans, against a target of 250. A quicker verdict does not reach that.
 With a second window of five minutes there were 281, and 268 if a satellite counted as slow from its first overrun. Most of the rest are probably of jobs that were planned before the machine slowed.
 Either rule would let a few stalls at speed 120 turn all jobs away, so the rule stays.
+
+## The test of the handover failed once
+
+In one run of all tests, a commit in `test_etcd_leadership.py` failed because its site had lost its quorum. It then passed 61 times of 61 on crowded cores.
+Beside six writers that kept the disk syncing, it failed 10 times of 10, though with two other messages of a lost quorum. With etcd's folders in memory, it passed 30 times of 30 beside the same writers.
+So the cause is very probably a stalled sync and not the handover. The test now keeps those folders in memory, and asserts what it did.

@@ -1,9 +1,12 @@
 """etcd's leadership follows the site that writes, if that is far away."""
 
 import asyncio
+import shutil
+from collections.abc import Iterator
 from contextlib import AsyncExitStack
 from itertools import count
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import pytest
 
@@ -20,8 +23,16 @@ from tests.cluster.etcd_sites import free_addresses, issue_keys
 from tests.cluster.test_etcd_witnesses import ignore, running
 
 
+@pytest.fixture
+def disks(tmp_path: Path) -> Iterator[Path]:
+    """A folder in memory, where there is room. A sync that other work stalls for a second ends etcd's quorum."""
+    memory = Path("/dev/shm")
+    with TemporaryDirectory(dir=memory if shutil.disk_usage(memory).free > 1e9 else tmp_path) as folder:
+        yield Path(folder)
+
+
 def test_the_lead_follows_the_writer_and_none_of_its_commits_is_lost_on_the_way(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, disks: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """These commits expect nothing, so none can be repeated, and one that etcd dropped would fail."""
     for name, value in (("FAR_WALL_S", -1), ("SETTLED_WALL_S", 0), ("PATIENCE_WALL_S", 0)):
@@ -35,7 +46,7 @@ def test_the_lead_follows_the_writer_and_none_of_its_commits_is_lost_on_the_way(
 
         identity = Identity(tmp_path / "keys", name, Rejections(ignore))
         return Member(
-            *(name, addresses, tmp_path / name, find_etcd()),
+            *(name, addresses, disks / name, find_etcd()),
             founding=True,
             log=log,
             identity=identity,

@@ -20,4 +20,4 @@ def test_a_shard_says_nothing_and_ends_once_its_clock_has_stepped(
     ShardProcessHost._send_unless_stepped(host, stream, Mock())
     ShardProcessHost.tell(host, "svalbard", b"a command")
     assert stream.send.called == host._stations.tell.called == may_speak
-    assert host.end.called != may_speak
+    assert host.end.call_count == (0 if may_speak else 2)

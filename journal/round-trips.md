@@ -84,3 +84,5 @@ Either rule would let a few stalls at speed 120 turn all jobs away, so the rule 
 In one run of all tests, a commit in `test_etcd_leadership.py` failed because its site had lost its quorum. It then passed 61 times of 61 on crowded cores.
 Beside six writers that kept the disk syncing, it failed 10 times of 10, though with two other messages of a lost quorum. With etcd's folders in memory, it passed 30 times of 30 beside the same writers.
 So the cause is very probably a stalled sync and not the handover. The test now keeps those folders in memory, and asserts what it did.
+It still bites: it failed 3 times of 3 without the wait for commits under way, and 3 of 3 with no protection at all. Those failures say that etcd "did not answer in time", which the one in question did not.
+That exact failure was not reproduced, so a handover that stalls a member's check of its quorum is not ruled out.

@@ -25,7 +25,7 @@ from tests.cluster.test_etcd_witnesses import ignore, running
 
 @pytest.fixture
 def disks(tmp_path: Path) -> Iterator[Path]:
-    """A folder in memory, where there is room. A sync that other work stalls for a second ends etcd's quorum."""
+    """A folder in memory, where there is room. A sync that other work stalls for seconds ends etcd's quorum."""
     memory = Path("/dev/shm")
     with TemporaryDirectory(dir=memory if shutil.disk_usage(memory).free > 1e9 else tmp_path) as folder:
         yield Path(folder)

@@ -68,3 +68,8 @@ Anything unusual goes the old way, through the site: a bad part, a limited line,
 The first version went on to the next holder after a bad part. The first holder would then never have learned of its damage.
 
 ION was not built or measured.
+
+## The full-size test once passed its limit of memory
+
+**This is open.** In one of four runs of all tests, a satellite in `tests/cluster/test_full_size.py` peaked at 241 MB against the limit of 240. By itself the largest peak is 219 to 228 MB, in four runs, and an idle satellite has 183.
+Halving the window of unwritten pieces gave 225 and 226. Keeping 20 MB of free heap as well, in place of 64, gave 224 to 229. So neither is the cause, and neither was kept. The next place to look is what the sender holds while its peer is slow.

@@ -26,7 +26,7 @@ The methods are in [where the time goes](where-the-time-goes.md), [the benchmark
 | Products as inputs | | built, and used on real processes under faults | |
 | A large order's dry run | within 25% | not measured again | 201 min quoted and 204 real, but three other orders missed |
 | The fault check | holds | Four runs held, seed 7102 among them. **One at real distances broke a time limit** on catching up with changes. | 7102 broke once |
-| CI | 15 min | 14.7 and **16.9** min on a quiet machine | 20 min |
+| CI | passes, in 15 min | 14.1 to **16.9** min on a quiet machine. **None of four runs passed whole,** and the last failed one test by 1 MB of memory. | 20 min |
 | The README; the manual | 900; 20,000 words | 810; **21,300** | 799; 20,900 |
 | Shared tiles, counter-offers, the day in daylight, the operator's view, the month | | not begun | |
 

@@ -71,5 +71,9 @@ ION was not built or measured.
 
 ## The full-size test once passed its limit of memory
 
-**This is open.** In one of four runs of all tests, a satellite in `tests/cluster/test_full_size.py` peaked at 241 MB against the limit of 240. By itself the largest peak is 219 to 228 MB, in four runs, and an idle satellite has 183.
-Halving the window of unwritten pieces gave 225 and 226. Keeping 20 MB of free heap as well, in place of 64, gave 224 to 229. So neither is the cause, and neither was kept. The next place to look is what the sender holds while its peer is slow.
+In two of five runs of all tests, a node in `tests/cluster/test_full_size.py` peaked at 240 or 241 MB against the limit of 240. By itself the largest peak was 219 to 228 MB, and an idle node had 183.
+Halving the window of unwritten pieces gave 225 and 226. Keeping 20 MB of free heap as well, in place of 64, gave 224 to 229. Neither was kept.
+
+The wrong guess was that the pieces were the cause. They add 35 to 57 MB to a busy station, as designed. But 162 MB of each node were the fork server's heap, and loading the kernels took 49 of those.
+Numba parses each cached kernel's intermediate code, and keeps it in case another kernel links it. Only the bare twins are ever linked, so `Kernel.compile` now drops it.
+Loading takes 15 MB, and every process that uses kernels is 34 MB smaller. The test is unchanged.

@@ -42,7 +42,8 @@ def submit_and_cancel(hosts: Hosts, client_number: int, enough: threading.Event)
 
 
 def logged(folder: Path, event: str) -> list[dict[str, str]]:
-    found = (e for record in folder.glob("*/record") for e in events(record, event))
+    # A host that is starting makes its record before the folder of logs in it.
+    found = (e for logs in folder.glob("*/record/events") for e in events(logs.parent, event))
     return sorted(found, key=lambda e: e["t"])
 
 

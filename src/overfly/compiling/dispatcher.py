@@ -61,6 +61,14 @@ class Kernel(Cached):
         super().__init__(function, **options)
         self.bare = Cached(function, **options, no_cpython_wrapper=True)
 
+    def compile(self, sig: Signature) -> Any:
+        """Numba keeps a kernel's intermediate code for other kernels to link, and only that of `bare` is ever linked."""
+        with global_compiler_lock:
+            entry_point = super().compile(sig)
+            for overload in self.overloads.values():
+                overload.library._shared_module = None
+        return entry_point
+
     def get_call_template(self, args: Signature, kws: dict[str, types.Type]) -> Any:
         """Numba would otherwise compile the kernel and all its callees again for each constant that it is given."""
         plain = {name: types.unliteral(kind) for name, kind in kws.items()}

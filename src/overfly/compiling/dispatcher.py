@@ -62,7 +62,7 @@ class Kernel(Cached):
         self.bare = Cached(function, **options, no_cpython_wrapper=True)
 
     def compile(self, sig: Signature) -> Any:
-        """Numba keeps a kernel's intermediate code for other kernels to link, and only that of `bare` is ever linked."""
+        """Drop the intermediate code, which numba keeps for other kernels to link. They link only `bare`."""
         with global_compiler_lock:
             entry_point = super().compile(sig)
             for overload in self.overloads.values():

@@ -1,15 +1,21 @@
 import asyncio
+import math
 import signal
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 import uvloop
+from hypothesis import given
+from hypothesis import strategies as st
 
+from overfly.model.timeouts import ROUND_WALL_S, TICK_WALL_S
 from overfly.runtime.clock import NOTICE_WALL_S, MissionClock
 
 
@@ -150,3 +156,81 @@ def test_it_stands_while_nobody_renews_its_lease_and_then_goes_on_from_there(
     assert (after(70), after(0.5)) == pytest.approx((600, 600)), "the whole host was frozen"
     launcher.renew()
     assert (after(0), after(0.5)) == pytest.approx((600, 650))
+
+
+class HandLoop:
+    """The wall time, and an event loop with room for a clock's one alarm. The test turns both."""
+
+    def __init__(self) -> None:
+        self.wall_s, self.wake_ups = 1000.0, 0
+        self._due_s, self._alarm = math.inf, lambda: None
+
+    def monotonic(self) -> float:
+        return self.wall_s
+
+    def get_running_loop(self) -> "HandLoop":
+        return self
+
+    def call_later(self, delay_s: float, callback: Callable[[], None]) -> "HandLoop":
+        self._due_s, self._alarm = self.wall_s + delay_s, callback
+        return self
+
+    def cancel(self) -> None:
+        self._due_s = math.inf
+
+    def run_for(self, wall_s: float) -> None:
+        until_s = self.wall_s + wall_s
+        while self._due_s <= until_s:
+            self.wall_s, self._due_s, self.wake_ups = self._due_s, math.inf, self.wake_ups + 1
+            self._alarm()
+        self.wall_s = until_s
+
+
+def tick(every_s: float, changes: list[tuple[float, float, bool]]) -> tuple[list[float], int]:
+    """Return how late each of a row of timers fires, and how often the process wakes.
+
+    Each change has a pace, the wall time for which that is kept, and whether the clock is held meanwhile.
+    """
+    loop, late_s = HandLoop(), []
+    with mock.patch.multiple("overfly.runtime.clock", time=loop, asyncio=loop):
+        clock = MissionClock(240)
+
+        def fire(due_s: float) -> None:
+            late_s.append(clock.now() - due_s)
+            clock.at(next_s := clock.now() + every_s, partial(fire, next_s))
+
+        clock.set_pace(changes[0][0])
+        clock.at(every_s, partial(fire, every_s))
+        for pace, for_wall_s, is_held in changes:
+            clock.set_pace(pace)
+            clock.run(0 if is_held else pace)
+            loop.run_for(for_wall_s)
+    return late_s, loop.wake_ups
+
+
+@pytest.mark.parametrize("creep", [1, 1.002, 1.02])
+def test_a_timer_wakes_its_process_once_on_a_slowed_clock(creep: float) -> None:
+    late_s, wake_ups = tick(19, [(60 * creep**number, ROUND_WALL_S, False) for number in range(20)])
+    assert 30 <= len(late_s) <= wake_ups <= 1.1 * len(late_s)
+
+
+@given(
+    st.floats(1, 200),
+    st.lists(st.tuples(st.floats(2, 300), st.floats(0.03, 0.7), st.booleans()), min_size=1, max_size=20),
+)
+def test_no_change_of_pace_makes_a_timer_late(
+    every_s: float, changes: list[tuple[float, float, bool]]
+) -> None:
+    assert all(0 <= late_s <= 240 * TICK_WALL_S + 1e-6 for late_s in tick(every_s, changes)[0])
+
+
+@pytest.mark.parametrize("every_wall_s", [0.04, ROUND_WALL_S])
+def test_a_rise_in_pace_waits_for_a_round_and_a_fall_does_not(every_wall_s: float) -> None:
+    with mock.patch("overfly.runtime.clock.time", loop := HandLoop()):
+        clock, speeds = MissionClock(240), []
+        for pace in (60, *[120] * (rises := 1 + math.ceil(ROUND_WALL_S / every_wall_s)), 30):
+            clock.set_pace(pace)
+            clock.run()
+            speeds.append(clock.speed)
+            loop.run_for(every_wall_s)
+    assert speeds == [*[60] * rises, 120, 30]

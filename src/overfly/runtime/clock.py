@@ -4,6 +4,8 @@
   then follows the host's monotonic clock.
 - One process may slow it, stop it and restart it. Each change takes effect after a short notice, so that time never
   jumps and every sleeping process sees the change in time.
+- The *pace* is the speed that the clock keeps while it is not stopped. A rise in it is announced a whole round ahead.
+  So a process can sleep until its timer is due, and need not wake early in case the clock has sped up.
 - That process and the control sites may hold the clock on a *lease*, which any of them renews. If they all fail to, as
   when the whole host is frozen, the clock stands until that process lets it go on.
 - In a cluster of several hosts, that process keeps the clock aligned with the wall clock instead. Mission time then
@@ -30,10 +32,12 @@ from pathlib import Path
 from typing import Self
 
 from overfly.ground.network.clocks import TOLERATED_S, tolerated_s
-from overfly.model.timeouts import SILENT_WALL_S, TICK_WALL_S
+from overfly.model.timeouts import ROUND_WALL_S, SILENT_WALL_S, TICK_WALL_S, TURN_WALL_S
 
 NOTICE_WALL_S = 0.025
 """The wall time from announcing a change of the clock's speed until the change takes effect."""
+_RISE_WALL_S = ROUND_WALL_S - TURN_WALL_S + NOTICE_WALL_S
+"""The same for a rise in its pace, which is made in the next round, even if that comes a little early."""
 STALL_S, STALL_WALL_S = 2.0, 0.25
 """The mission time and wall time that a stall must both exceed to count as a freeze, and not as mere slowness."""
 
@@ -44,8 +48,9 @@ _IN_FORCE = 16
 _RATE = struct.Struct("dddd")
 """A rate record: the monotonic and mission time of the latest change of speed, and the speed before and after it."""
 _NUMBER = struct.Struct("d")
-_PACE_AT = _HEAD.size + 2 * _RATE.size
-"""Where the file has the speed at which the clock runs, or will run once it is no longer stopped."""
+_PACES, _PACES_AT = struct.Struct("ddd"), _HEAD.size + 2 * _RATE.size
+"""The next pace, the monotonic time from which it may hold, and the present pace."""
+_PACE_AT = _PACES_AT + 2 * _NUMBER.size
 _STEPPED_AT = _PACE_AT + _NUMBER.size
 _HOLDERS = 8
 _LEASES, _LEASES_AT = struct.Struct(f"{_HOLDERS}d"), _STEPPED_AT + _NUMBER.size
@@ -63,7 +68,8 @@ def hold_sigcont() -> None:
 
 def _standing(speed: float, start_s: float) -> bytes:
     rates, leases = 2 * _RATE.pack(0, start_s, 0, 0), _LEASES.pack(math.inf, *[0] * (_HOLDERS - 1))
-    return _HEAD.pack(speed, start_s, 0) + rates + _NUMBER.pack(speed) + _NUMBER.pack(-math.inf) + leases
+    paces = _PACES.pack(speed, 0, speed)
+    return _HEAD.pack(speed, start_s, 0) + rates + paces + _NUMBER.pack(-math.inf) + leases
 
 
 class MissionClock:
@@ -105,9 +111,9 @@ class MissionClock:
         speed, start_s, _ = _HEAD.unpack_from(page)
         return cls(speed, start_s, page)
 
-    def run(self, speed: float | None = None) -> None:
-        """Run the clock at `speed`, which defaults to its full speed and is capped there. Speed 0 stops the clock."""
-        speed = self._full_speed if speed is None else min(speed, self._full_speed)
+    def run(self, speed: float = math.inf) -> None:
+        """Run the clock at its pace, or at `speed` if that is lower. Speed 0 stops the clock."""
+        speed = min(speed, _NUMBER.unpack_from(self._page, _PACE_AT)[0])
         self._resume_if_lapsed()
         change_wall_s, change_s, before, after = self._rate()
         if speed == after:
@@ -119,8 +125,15 @@ class MissionClock:
         self._set_rate(change_wall_s, change_s, before, speed)
 
     def set_pace(self, speed: float) -> None:
-        """Say at what speed the clock will go on, so that a wait which begins while it stands has the right length."""
-        self._store(_PACE_AT, speed)
+        """Set the pace that `run` takes up. A rise is only announced, and is made by a call a round later."""
+        speed, wall_s = min(speed, self._full_speed), time.monotonic()
+        announced, from_wall_s, pace = _PACES.unpack_from(self._page, _PACES_AT)
+        is_due = wall_s + NOTICE_WALL_S >= from_wall_s
+        # Readers take no lock. They read the three numbers in the other order, so any mix that they see is safe.
+        self._store(_PACE_AT, min(speed, announced if is_due else pace))
+        if is_due and speed > announced:
+            self._store(_PACES_AT + _NUMBER.size, wall_s + _RISE_WALL_S)
+        self._store(_PACES_AT, speed if is_due else min(speed, announced))
 
     def renew(self) -> None:
         """Let the clock run for `SILENT_WALL_S` from now. Only the process that controls the clock calls this."""
@@ -250,13 +263,26 @@ class MissionClock:
         if ahead_s <= 0:
             self._alarm = loop.call_soon(self._fire)
             return
-        # No new change of speed can take effect within `NOTICE_WALL_S`. After that, the clock may run at up to full
-        # speed.
+        ticks = math.ceil(self._soonest_wall_s(ahead_s) / TICK_WALL_S)
+        self._alarm = loop.call_later(max(1, ticks) * TICK_WALL_S, self._fire)
+
+    def _soonest_wall_s(self, ahead_s: float) -> float:
+        """Return the shortest wall time in which the clock may advance by `ahead_s`."""
+        announced, from_wall_s, pace = _PACES.unpack_from(self._page, _PACES_AT)
         change_wall_s, _, before, after = self._rate()
-        speed = max(before, after) if time.monotonic() < change_wall_s else after
-        known_wall_s = min(NOTICE_WALL_S, ahead_s / speed) if speed else NOTICE_WALL_S
-        wall_s = max(known_wall_s, ahead_s / self._full_speed)
-        self._alarm = loop.call_later(max(1, math.ceil(wall_s / TICK_WALL_S)) * TICK_WALL_S, self._fire)
+        if after == self._full_speed:
+            return ahead_s / after
+        wall_s, since_wall_s = time.monotonic(), 0.0
+        speed = max(before, after) if wall_s < change_wall_s else after
+        for until_wall_s, most in (
+            (NOTICE_WALL_S, speed),
+            (max(NOTICE_WALL_S, from_wall_s - wall_s), max(after, pace)),
+            (_RISE_WALL_S, max(after, pace, announced)),
+        ):
+            if ahead_s < (passed_s := most * (until_wall_s - since_wall_s)):
+                return since_wall_s + ahead_s / most
+            since_wall_s, ahead_s = until_wall_s, ahead_s - passed_s
+        return since_wall_s + ahead_s / self._full_speed
 
     def _fire(self) -> None:
         # Timers set from here on wait for the loop's next turn, so that sockets are never starved.

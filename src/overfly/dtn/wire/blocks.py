@@ -1,12 +1,11 @@
-"""BPv7 framing (RFC 9171, section 4): a primary block, extension blocks, then the payload.
+"""Reads the framing of any BPv7 bundle (RFC 9171, section 4): a primary block, extension blocks, then the payload.
 
-Every block is written with a CRC32C. A block that is read may have that, a CRC16 or none. CBOR tags are refused.
+A block may have a CRC32C, a CRC16 or none. CBOR tags are refused. `layout.py` has the framing that Overfly writes.
 """
 
 import binascii
 import io
 from collections.abc import Iterator, Mapping
-from functools import reduce
 from typing import Annotated, Any, Final, Literal, NoReturn, TypeVar
 
 import cbor2
@@ -40,13 +39,6 @@ MAX_BLOCKS = 256
 _OPEN, _CLOSE = b"\x9f", b"\xff"
 _BLANK_CRC = bytes(4)
 _MAX_DEPTH = 12
-
-_PAYLOAD_FIELDS = PAYLOAD, PAYLOAD, 0, 2
-_LONG_PAYLOAD, _CRC_HEAD = bytes([0x86, *_PAYLOAD_FIELDS, 0x5A]), b"\x44"
-"""The CBOR of a payload block, before the four bytes of a long payload's length, and between the payload and its CRC.
-
-cbor2 copies a byte string several times, so such a block is written and read without it.
-"""
 
 
 class Primary(Struct, array_like=True, forbid_unknown_fields=True, gc=False, kw_only=True):
@@ -82,23 +74,6 @@ _CRC_TYPE_IN_PRIMARY, _CRC_TYPE_IN_BLOCK = (
 )
 
 
-def frame(primary: Primary, blocks: list[Block]) -> bytes:
-    parts = [_OPEN]
-    for block in (primary, *blocks):
-        if isinstance(block, Block) and _is_long_payload(block):
-            head = _LONG_PAYLOAD + len(block.data).to_bytes(4)
-            crc = reduce(google_crc32c.extend, (head, block.data, _CRC_HEAD + _BLANK_CRC), 0)
-            parts += head, block.data, _CRC_HEAD, crc.to_bytes(4)
-        else:
-            blank = cbor2.dumps([*msgspec.structs.astuple(block), _BLANK_CRC])
-            parts += blank[:-4], google_crc32c.value(blank).to_bytes(4)
-    return b"".join([*parts, _CLOSE])
-
-
-def _is_long_payload(block: Block) -> bool:
-    return len(block.data) > 0xFFFF and msgspec.structs.astuple(block)[:4] == _PAYLOAD_FIELDS
-
-
 def unframe(data: bytes) -> tuple[Primary, list[Block]]:
     """Parse a bundle into its blocks, and check the CRC of each that has one. The last block is the payload."""
     items = _checked_items(data)
@@ -122,11 +97,6 @@ def primary_of(data: bytes) -> Primary:
     (stream := io.BytesIO(data)).seek(len(_OPEN))
     fields = cbor2.CBORDecoder(stream).decode()
     return _convert(fields[: len(Primary.__struct_fields__)], Primary, "primary block")
-
-
-def write(value: object) -> bytes:
-    """Encode a value, which may contain structs, as CBOR."""
-    return cbor2.dumps(msgspec.to_builtins(value, builtin_types=(bytes,)))
 
 
 def read(data: bytes, shape: type[T], place: str) -> T:
@@ -172,14 +142,11 @@ def _checked_items(data: bytes) -> list[list[object]]:
     while start < last:
         if len(items) == MAX_BLOCKS:
             raise WireError(f"bundle: more than {MAX_BLOCKS} blocks")
-        if items and (fields := _long_payload(data, start)):
-            end = last
-        else:
-            try:
-                fields = decoder.decode()
-            except cbor2.CBORDecodeError as error:
-                raise WireError(f"bundle: bad CBOR: {error}") from error
-            end = stream.tell()
+        try:
+            fields = decoder.decode()
+        except cbor2.CBORDecodeError as error:
+            raise WireError(f"bundle: bad CBOR: {error}") from error
+        end = stream.tell()
         if not (
             isinstance(fields, list)
             and len(fields) > crc_type_at
@@ -194,17 +161,6 @@ def _checked_items(data: bytes) -> list[list[object]]:
     if data[start:] != _CLOSE:
         raise WireError(f"byte {start}: the bundle does not end after its last block")
     return items
-
-
-def _long_payload(data: bytes, start: int) -> Any:
-    """Return the fields of the block at `start` if it is a long payload that ends the bundle, or else None."""
-    if not data.startswith(_LONG_PAYLOAD, start):
-        return None
-    first = start + len(_LONG_PAYLOAD) + 4
-    end = first + int.from_bytes(data[first - 4 : first])
-    if end + len(_CRC_HEAD + _BLANK_CRC + _CLOSE) != len(data) or not data.startswith(_CRC_HEAD, end):
-        return None
-    return [*_PAYLOAD_FIELDS, data[first:end], data[-5:-1]]
 
 
 def _has_crc(data: bytes, start: int, end: int, crc_type: object, crc: object) -> bool:

@@ -20,9 +20,10 @@ from datetime import UTC, datetime
 from functools import cached_property, lru_cache
 from urllib.parse import quote
 
+import cbor2
 from msgspec.structs import replace
 
-from overfly.dtn.wire import blocks, custody
+from overfly.dtn.wire import blocks, custody, layout
 from overfly.dtn.wire.blocks import ESSENTIAL, PAYLOAD, Block, Endpoint, Primary
 from overfly.dtn.wire.errors import Unroutable
 from overfly.dtn.wire.errors import WireError as WireError
@@ -78,6 +79,7 @@ class Codec:
         self._epoch_s = fleet.epoch.timestamp() - _DTN_EPOCH.timestamp()
         self._endpoint = _dtn_endpoint if fleet.settings.first_ipn is None else self._ipn_endpoint
         self._serial = itertools.count()
+        self._own_blocks = frozenset((self._custody_block, LABEL_BLOCK, ENVELOPE_BLOCK))
 
     # These wait for their first use, since a node that joins has no number until its fleet has it.
 
@@ -98,34 +100,27 @@ class Codec:
             )
         )
 
+    @cached_property
+    def _mine_in_cbor(self) -> frozenset[bytes]:
+        return frozenset(map(cbor2.dumps, self._mine))
+
     def encode(self, bundle: Bundle, peer: str, now_s: float) -> bytes:
         flags, service = blocks.MUST_NOT_FRAGMENT, _SERVICE
         extensions: dict[int, bytes] = {}
-        if isinstance(bundle, DataBundle):
-            request = custody.CustodyRequest(bundle.sequence, custody.SEQUENCE_ID, self._source)
-            extensions = {
-                self._custody_block: blocks.write(request),
-                LABEL_BLOCK: blocks.write_own(_Label(bundle.piece, bundle.source_route)),
-            }
-            payload, lifetime_s = bundle.data, bundle.piece.expires_s - now_s
-        elif isinstance(bundle, ControlBundle):
-            extensions = {ENVELOPE_BLOCK: blocks.write_own(replace(bundle, body=b""))}
+        if isinstance(bundle, ControlBundle):
+            extensions[ENVELOPE_BLOCK] = blocks.write_own(replace(bundle, body=b""))
             payload, lifetime_s = bundle.body, bundle.expires_s - now_s
+        elif isinstance(bundle, DataBundle):
+            extensions[self._custody_block] = custody.write_request(bundle.sequence, self._source)
+            extensions[LABEL_BLOCK] = blocks.write_own(_Label(bundle.piece, bundle.source_route))
+            payload, lifetime_s = bundle.data, bundle.piece.expires_s - now_s
         else:
             flags, service = flags | blocks.IS_ADMINISTRATIVE, ""
             payload, lifetime_s = custody.write_signal(bundle), _SIGNAL_LIFETIME_S
-        primary = Primary(
-            flags=flags,
-            destination=self._endpoint(peer, service),
-            source=self._source,
-            created=(max(1, int((self._epoch_s + now_s) * 1000)), next(self._serial)),
-            lifetime_ms=int(min(max(lifetime_s, 0), _MAX_LIFETIME_S) * 1000),
-        )
-        parts = [
-            Block(type=kind, number=number, data=content)
-            for number, (kind, content) in enumerate(extensions.items(), start=PAYLOAD + 1)
-        ]
-        return blocks.frame(primary, [*parts, Block(type=PAYLOAD, number=PAYLOAD, data=payload)])
+        heading = layout.heading(flags, self._endpoint(peer, service), self._source)
+        created_ms = max(1, int((self._epoch_s + now_s) * 1000))
+        lifetime_ms = int(min(max(lifetime_s, 0), _MAX_LIFETIME_S) * 1000)
+        return layout.frame(heading, (created_ms, next(self._serial), lifetime_ms), extensions, payload)
 
     def decode(self, data: bytes) -> Bundle:
         """Decode a bundle that has arrived whole."""
@@ -135,6 +130,10 @@ class Codec:
 
     def receive(self, data: bytes, reassembly: Reassembly) -> Bundle | None:
         """Decode a bundle or a fragment. Return None if that leaves a bundle incomplete in `reassembly`."""
+        if (plain := layout.unframe(data)) is not None:
+            flags, destination, extensions, payload = plain
+            if destination in self._mine_in_cbor and self._own_blocks.issuperset(extensions):
+                return self._content(flags, extensions, payload)
         primary, parts = blocks.unframe(data)
         if primary.destination not in self._mine:
             raise WireError("primary block: the destination is not this node")
@@ -158,18 +157,23 @@ class Codec:
         for block in extensions:
             if block.type in found or block.type == PAYLOAD:
                 raise WireError(f"block number {block.number}: type {block.type} is repeated")
-            if block.type in (self._custody_block, LABEL_BLOCK, ENVELOPE_BLOCK):
+            if block.type in self._own_blocks:
                 found[block.type] = block.data
             elif block.flags & ESSENTIAL and block.type not in _RELAY_BLOCKS:
                 raise WireError(f"block number {block.number}: type {block.type} is unknown")
-        if primary.flags & blocks.IS_ADMINISTRATIVE:
-            if primary.crc_type == blocks.NO_CRC:  # Only what is signed is excused from this rule of the RFC.
-                raise WireError("primary block: that of a custody signal needs a CRC")
-            return custody.read_signal(payload.data)
-        if found.keys() == {ENVELOPE_BLOCK}:
-            return self._control_bundle(found[ENVELOPE_BLOCK], payload.data)
+        # Only what is signed is excused from this rule of the RFC.
+        if primary.flags & blocks.IS_ADMINISTRATIVE and primary.crc_type == blocks.NO_CRC:
+            raise WireError("primary block: that of a custody signal needs a CRC")
+        return self._content(primary.flags, found, payload.data)
+
+    def _content(self, flags: int, found: dict[int, bytes], payload: bytes) -> Bundle:
+        """Return the bundle that has this data in Overfly's own blocks."""
+        if flags & blocks.IS_ADMINISTRATIVE:
+            return custody.read_signal(payload)
+        if ENVELOPE_BLOCK in found and len(found) == 1:
+            return self._control_bundle(found[ENVELOPE_BLOCK], payload)
         if found.keys() == {LABEL_BLOCK, self._custody_block}:
-            return self._data_bundle(found[LABEL_BLOCK], found[self._custody_block], payload.data)
+            return self._data_bundle(found[LABEL_BLOCK], found[self._custody_block], payload)
         raise WireError(f"bundle: blocks {sorted(found)} make neither a data bundle nor a control bundle")
 
     def _control_bundle(self, envelope: bytes, body: bytes) -> ControlBundle:

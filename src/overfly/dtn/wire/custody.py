@@ -5,12 +5,13 @@ disposition to runs of sequence numbers: `[13, {1: [[sequence id, first, length]
 In place of a length, ION writes a list of counts, of numbers that are in the run and out of it by turns.
 """
 
-from itertools import accumulate, groupby, pairwise
+from itertools import accumulate, chain, pairwise
 from typing import Final, Literal
 
+import cbor2
 from msgspec import Struct
 
-from overfly.dtn.wire.blocks import Endpoint, Unsigned, read, write
+from overfly.dtn.wire.blocks import Endpoint, Unsigned, read
 from overfly.dtn.wire.errors import WireError
 from overfly.model.messaging.bundles import CustodySignal
 
@@ -41,8 +42,9 @@ class _Run(Struct, array_like=True, forbid_unknown_fields=True, gc=False):
     length: Unsigned | list[Unsigned]
 
     def ranges(self) -> list[range]:
-        counts = [self.length] if isinstance(self.length, int) else self.length
-        return [range(*edges) for edges in pairwise(accumulate(counts, initial=self.first))][::2]
+        if isinstance(self.length, int):
+            return [range(self.first, self.first + self.length)]
+        return [range(*edges) for edges in pairwise(accumulate(self.length, initial=self.first))][::2]
 
 
 class SignalRecord(Struct, array_like=True, forbid_unknown_fields=True):
@@ -50,25 +52,33 @@ class SignalRecord(Struct, array_like=True, forbid_unknown_fields=True):
     dispositions: dict[Literal[1, -1, -2], list[_Run]]
 
 
+def write_request(sequence: int, custodian: Endpoint) -> bytes:
+    """Return the data of the block that is read as a `CustodyRequest`."""
+    return cbor2.dumps((sequence, SEQUENCE_ID, custodian))
+
+
 def write_signal(signal: CustodySignal) -> bytes:
-    answers = {_ACCEPTED: signal.accepted, _REFUSED: signal.refused, _AGAIN: signal.again}
-    return write((_RECORD_TYPE, {code: _runs(numbers) for code, numbers in answers.items() if numbers}))
+    answers = (_ACCEPTED, signal.accepted), (_REFUSED, signal.refused), (_AGAIN, signal.again)
+    return cbor2.dumps((_RECORD_TYPE, {code: _runs(numbers) for code, numbers in answers if numbers}))
 
 
 def read_signal(data: bytes) -> CustodySignal:
-    dispositions = read(data, SignalRecord, "custody signal").dispositions
-    if (
-        sum(it.stop - it.start for runs in dispositions.values() for run in runs for it in run.ranges())
-        > MAX_ANSWERS
-    ):
-        raise WireError(f"custody signal: answers more than {MAX_ANSWERS} data bundles")
-    return CustodySignal(*(_numbers(dispositions.get(code, [])) for code in (_ACCEPTED, _REFUSED, _AGAIN)))
+    numbers: dict[int, list[int]] = {_ACCEPTED: [], _REFUSED: [], _AGAIN: []}
+    left = MAX_ANSWERS
+    for code, runs in read(data, SignalRecord, "custody signal").dispositions.items():
+        for answered in chain.from_iterable(map(_Run.ranges, runs)):
+            if (left := left - (answered.stop - answered.start)) < 0:
+                raise WireError(f"custody signal: answers more than {MAX_ANSWERS} data bundles")
+            numbers[code] += answered
+    return CustodySignal(*map(tuple, numbers.values()))
 
 
-def _runs(numbers: tuple[int, ...]) -> list[_Run]:
-    runs = (list(run) for _, run in groupby(enumerate(numbers), lambda pair: pair[1] - pair[0]))
-    return [_Run(SEQUENCE_ID, run[0][1], len(run)) for run in runs]
-
-
-def _numbers(runs: list[_Run]) -> tuple[int, ...]:
-    return tuple(number for run in runs for numbers in run.ranges() for number in numbers)
+def _runs(numbers: tuple[int, ...]) -> list[list[int]]:
+    """Return the fields of each `_Run` of these numbers."""
+    runs: list[list[int]] = []
+    for number in numbers:
+        if runs and runs[-1][1] + runs[-1][2] == number:
+            runs[-1][2] += 1
+        else:
+            runs.append([SEQUENCE_ID, number, 1])
+    return runs

@@ -1,6 +1,7 @@
 """The small fleet as a cluster on this machine, with a host for each station and one for the satellites."""
 
 import asyncio
+import json
 import random
 import ssl
 import subprocess
@@ -21,8 +22,8 @@ from benchmarks.harness import EXAMPLES
 from overfly.client import Client, Principal
 from overfly.model.calls.confirming import WAITED
 from overfly.model.fleets.fleet_file import load_fleet
-from overfly.runs.events import read_event_file
 from overfly.runtime.cluster.credentials import HostBundle
+from overfly.runtime.host.rotation import files_of, whole_lines
 from tests.cluster.fleets import eventually
 
 FLEET = load_fleet(EXAMPLES / "small.toml")
@@ -102,10 +103,10 @@ class LocalCluster:
         return Access(self._urls, self._ca, list(tokens.values()))
 
     def events(self, kind: str) -> list[dict[str, Any]]:
-        logs = (self._folder / site / f"record/events/{site}.jsonl" for site in FLEET.sites)
-        return sorted(
-            (event for log in logs for event in read_event_file(log, [kind])), key=lambda it: it["t"]
-        )
+        """Return the sites' events of one kind, also from the logs that they have archived."""
+        logs = (log for site in FLEET.sites for _, log in files_of(self._folder / site / "record", "events"))
+        lines, wanted = (line for log in logs for line in whole_lines(log).splitlines()), f'"event":"{kind}"'
+        return sorted((json.loads(line) for line in lines if wanted.encode() in line), key=lambda it: it["t"])
 
     def leader(self) -> str:
         return str(self.events("elected")[-1]["node"])

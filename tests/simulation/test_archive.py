@@ -8,7 +8,7 @@ import pytest
 
 from overfly.ground.products import scrubber, sweep
 from overfly.ground.products.shelf import Shelf
-from overfly.ground.records import archiver, catalogue
+from overfly.ground.records import archive, archiver, catalogue
 from overfly.ground.records.schema import JOB, LIVE, SEGMENT
 from overfly.model.calls.listing import Query
 from overfly.model.calls.principal import FIRST_OPERATOR, Principal
@@ -210,6 +210,26 @@ def test_changes_omit_none_of_the_jobs_that_ended_in_one_commit(
     while answers[-1].more:
         answers.append(at_desk(stage, site, "changes", answers[-1].cursor))
     assert sorted(change.job.key for answer in answers for change in answer.changes) == sorted(keys)
+
+
+@pytest.mark.parametrize(("per_read", "reads"), [(archive.SEGMENTS_PER_READ, 1), (2, 3)])
+def test_a_watcher_catches_up_on_many_segments_with_each_read(
+    tmp_path: Path, monkeypatch: Any, per_read: int, reads: int
+) -> None:
+    monkeypatch.setattr(archiver, "SEGMENT_JOBS", 1)
+    monkeypatch.setattr(archive, "SEGMENTS_PER_READ", per_read)
+    keys = [f"j{i}" for i in range(6)]
+    stage = Stage(tmp_path, *(chain(key, size_mb=100, not_before_s=20_000) for key in keys))
+    stage.run(600)
+    for key in keys:
+        stage.ask(stage.leader(), "cancel", key)
+    until_archived(stage, len(keys))
+    found, cursor = list[str](), 0
+    for _ in range(reads):
+        assert len(found) < len(keys)
+        answer = at_desk(stage, "oregon", "changes", cursor)
+        found, cursor = found + [change.job.key for change in answer.changes], answer.cursor
+    assert found == keys
 
 
 def test_a_history_tells_what_ran_where_and_why_the_plan_changed(tmp_path: Path) -> None:

@@ -61,6 +61,8 @@ _BY_PLACE = "archived by place"
 _SET_ASIDE = "segments set aside"
 _DIGEST_BYTES = 32
 _DIGESTS_PER_READ = 2000
+SEGMENTS_PER_READ = 30
+"""A watcher that catches up gets so many at once, since each of its reads takes round trips between the sites."""
 
 
 class SegmentLost(Unavailable):
@@ -330,13 +332,17 @@ class Archive:
     async def ended_after(self, revision: int, count: int) -> list[Change]:
         """Return the next jobs in the first `count` segments that ended after the cursor `revision`.
 
-        They are those of the earliest segment that has any. Jobs that ended in one commit share a cursor, so if that
-        segment's last commit goes on in later segments, the rest of it is returned too.
+        They are those of the earliest few segments that have any. Jobs that ended in one commit share a cursor, so if
+        the last of those commits goes on in later segments, the rest of it is returned too.
         """
         low = 1 + bisect_right(range(1, count + 1), revision, key=lambda n: self.summary(n).last_revision)
-        changes: list[Change] = []
+        changes, until = list[Change](), revision
         for number in range(low, count + 1):
-            jobs, until = (await self.segment(number)).jobs, self.summary(low).last_revision
+            if number > low:
+                await next_turn(self._host)
+            jobs = (await self.segment(number)).jobs
+            if number < low + SEGMENTS_PER_READ:
+                until = max(until, self.summary(number).last_revision)
             changes += [Change(job.revision, job.record) for job in jobs if revision < job.revision <= until]
             if jobs and jobs[-1].revision > until:
                 break

@@ -119,10 +119,10 @@ class Registry:
         Return the earliest possible deadline of each, by job key.
         """
         keys, found = [record.key for record in records if record.delivery], {}
-        for first in range(0, len(keys), MAX_PER_READ):
-            some = keys[first : first + MAX_PER_READ]
-            entries = await self._host.records.get_many([UNLOGGED + key for key in some])
-            for key, entry in zip(some, entries, strict=True):
+        parts = [keys[first : first + MAX_PER_READ] for first in range(0, len(keys), MAX_PER_READ)]
+        reads = [self._host.records.get_many([UNLOGGED + key for key in some]) for some in parts]
+        for some, read in zip(parts, reads, strict=True):
+            for key, entry in zip(some, await read, strict=True):
                 if entry is not None:
                     found[key] = codec.decode(entry.value, float)
         return found

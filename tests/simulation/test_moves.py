@@ -101,7 +101,7 @@ def test_jobs_are_moved_though_their_shards_are_farther_away_than_a_heartbeat(
     monkeypatch.setattr(Trial, "__init__", partialmethod(Trial.__init__, speed=8))
     stage = crowded(tmp_path, kind=FarShards)
     stage.run(URGENT_S + 300)
-    assert moved_jobs(stage)
+    assert moved_jobs(stage) and not stage.all("exchange_timed_out")
 
 
 def test_an_urgent_job_is_answered_with_its_unaided_plan_and_then_gets_a_better_one(tmp_path: Path) -> None:

@@ -13,10 +13,12 @@ from overfly.ground.stream.admission import NewJob
 from overfly.model.calls.principal import FIRST_OPERATOR
 from overfly.model.future import Future
 from overfly.model.ports import Entry
+from overfly.model.timeouts import BEAT_WALL_S
 from overfly.simulation import records
 from overfly.simulation.records import SiteRecords
 from overfly.simulation.shards import Pipe
 from tests.simulation.stage import chain
+from tests.simulation.test_moves import CROWD, crowded
 from tests.simulation.test_quotas import ADA, Services, later, outcomes
 from tests.simulation.test_shards import THREE, owner
 from tests.swarm.apart import keep_apart
@@ -87,6 +89,14 @@ def test_the_jobs_of_a_silent_shard_keep_no_place_from_the_others(tmp_path: Path
         stage.submit(ADA, [next(job for job in jobs if owner(stage, job["key"]) is not silent)])
     ) == {201: 1}
     assert not stage.all("shard_lost")
+
+
+def test_an_exchange_that_a_frozen_shard_leaves_unanswered_is_logged(tmp_path: Path) -> None:
+    stage = crowded(tmp_path, policy=THREE)
+    stage.until("admitted", job="urgent")
+    for shard in {owner(stage, f"routine-{i}") for i in range(CROWD)} - {owner(stage, "urgent")}:
+        stage.strike_shard(shard, 200)
+    assert stage.until("exchange_timed_out")["waited_ms"] >= 1000 * BEAT_WALL_S
 
 
 def test_an_analysts_jobs_do_not_wait_for_each_others_writes(tmp_path: Path, monkeypatch: Patch) -> None:

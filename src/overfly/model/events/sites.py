@@ -29,6 +29,12 @@ class ShardLost(ShardEvent):
     how: str
 
 
+class ExchangeTimedOut(ShardEvent):
+    """A shard has not said in time whether its jobs may be moved, so they keep their plans."""
+
+    waited_ms: int
+
+
 class ShardStarted(ShardEvent):
     jobs: int
 

@@ -16,9 +16,10 @@ from overfly.ground.stream import messages as said
 from overfly.ground.stream.link import in_time
 from overfly.ground.stream.requests import Verdict
 from overfly.ground.term import Term
+from overfly.model.events.sites import ExchangeTimedOut
 from overfly.model.future import Future
 from overfly.model.jobs.plan import Plan, PlanRequest
-from overfly.model.ports import Clock
+from overfly.model.ports import SiteHost
 from overfly.model.timeouts import BEAT_WALL_S
 
 _Result = TypeVar("_Result")
@@ -26,7 +27,7 @@ _Result = TypeVar("_Result")
 
 @dataclass(eq=False)
 class Holds:
-    _clock: Clock
+    _host: SiteHost
     _term: Term
     _shards: Shards
 
@@ -70,7 +71,10 @@ class Holds:
     async def _in_time(self, replies: Mapping[ShardLink, Future[_Result]]) -> list[_Result]:
         """Return the results that come within a heartbeat, beyond the round trip to the farthest of their shards."""
         wait_wall_s = BEAT_WALL_S + max((owner.round_trip.wall_s for owner in replies), default=0)
-        until_s = self._clock.now() + wait_wall_s * self._clock.speed
-        return [
-            result for reply in replies.values() if (result := await in_time(self._clock, until_s, reply))
-        ]
+        until_s, results = self._host.now() + wait_wall_s * self._host.speed, []
+        for owner, reply in replies.items():
+            if result := await in_time(self._host, until_s, reply):
+                results.append(result)
+            elif not reply.done:
+                self._host.log(ExchangeTimedOut(*owner.for_log(), round(1000 * wait_wall_s)))
+        return results

@@ -10,10 +10,12 @@ from starlette.types import Receive, Scope, Send
 
 from overfly.api import make_front
 from overfly.api.guards.access import ON_TOKEN
+from overfly.api.guards.tries import TOKENS_REVISION_KEY
 from overfly.api.guards.waiting import HAS_LEFT, IS_WAITING
 from overfly.api.replies import MARK, respond
+from overfly.ground.network.calls import TOKENS_CHANGED
 from overfly.ground.records.schema import JOB, encode
-from overfly.model.calls.principal import Principal, QuotaChange
+from overfly.model.calls.principal import TOKENS, Principal, QuotaChange
 from overfly.model.future import Future
 from overfly.model.jobs.job import Answer
 from overfly.model.ports import Entry
@@ -37,7 +39,11 @@ class FarRecords(MemoryRecords):
 
 
 class Site:
-    """Its own copy of the records is `copy`. Like the job service, it takes a job up only after a sign of life."""
+    """Its own copy of the records is `copy`.
+
+    Like the job service, it takes a job up only after a sign of life. Like the leader, it admits one only by a commit
+    that expects the presumed tokens: see `tests/simulation/test_presumed_tokens.py`.
+    """
 
     def __init__(self) -> None:
         self.records, self.wall_s, self.copy = FarRecords(), 0.0, dict[str, Entry]()
@@ -66,9 +72,11 @@ class Site:
         self.reached.append(scope["holder"])
         assert (await receive())["body"] == b"{}"
         answer: Response = respond(Answer(503 if self.asks_for_life else 422))
-        if self.asks_for_life and await scope[IS_WAITING]():
-            self.admitted.append(scope["holder"])
-            answer = respond(Answer(201, RECORD, mark=b"sealed"))
+        if self.asks_for_life and await scope[IS_WAITING]() and not self.records.down:
+            answer = respond(TOKENS_CHANGED)
+            if scope.get(TOKENS_REVISION_KEY) in (None, self.records.entries[TOKENS].revision):
+                self.admitted.append(scope["holder"])
+                answer = respond(Answer(201, RECORD, mark=b"sealed"))
         await answer(scope, receive, send)
 
     async def ask(
@@ -115,9 +123,9 @@ def play(scenario: Callable[[Site], Awaitable[None]]) -> None:
     asyncio.run(main())
 
 
-def test_a_job_waits_for_one_read_and_its_witness_gets_the_mark_of_its_commit() -> None:
+def test_a_job_waits_for_no_read_and_its_witness_gets_the_mark_of_its_commit() -> None:
     async def scenario(site: Site) -> None:
-        assert (await site.submit(), site.records.reads, site.witnessed) == (201, 1, [b"sealed"])
+        assert (await site.submit(), site.records.reads, site.witnessed) == (201, 0, [b"sealed"])
 
     play(scenario)
 
@@ -158,6 +166,8 @@ def test_no_job_is_admitted_while_the_tokens_cannot_be_read() -> None:
     async def scenario(site: Site) -> None:
         site.records.down = True
         assert await site.submit() == 503 and not site.admitted
+        site.copy.clear()
+        assert await site.submit() == 503 and len(site.reached) == 1
 
     play(scenario)
 

@@ -66,6 +66,7 @@ class _Relayed(TypedDict, total=False):
     turned_away: list[int]
     queued_s: float
     has_credit: bool
+    tokens_revision: int
     by_link: bool
     sends_itself: bool
     one_part: int

@@ -8,10 +8,10 @@ from msgspec.structs import replace
 
 from overfly.ground.bugs import Bug
 from overfly.ground.network import messages as msg
-from overfly.ground.network.calls import BUSY
+from overfly.ground.network.calls import BUSY, TOKENS_CHANGED
 from overfly.ground.network.tickets import Overtaken
 from overfly.ground.network.turned_away import TurnedAway, mark_of
-from overfly.ground.records.writer import Deposed
+from overfly.ground.records.writer import Deposed, TokensChanged
 from overfly.ground.repeats import answer_cancel
 from overfly.ground.sequencer.fleet_versions.versions import OtherRoster
 from overfly.ground.sequencer.sequencer import Sequencer, SequencerCall
@@ -125,6 +125,9 @@ class Leader:
             answer = await answering
         except Overtaken as overtaken:
             answer = overtaken.answer
+        except TokensChanged:
+            if isinstance(request, msg.Admit) and request.tokens_revision:
+                answer = TOKENS_CHANGED
         except Unavailable:
             pass
         except Deposed:

@@ -18,11 +18,11 @@ from operator import xor
 from msgspec.structs import replace
 
 from overfly.model import codec
-from overfly.model.calls.principal import Principal, Quota
+from overfly.model.calls.principal import TOKENS, Principal, Quota
 from overfly.model.calls.sessions import MARK_DIGITS
 from overfly.model.ports import Entry
 
-KEY = "tokens"
+KEY = TOKENS
 
 
 class Token(codec.Message, frozen=True):

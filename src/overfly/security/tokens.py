@@ -135,6 +135,11 @@ class Tokens:
         """The `ETag` of the tokens as they were last read."""
         return version_of(self._table.head)
 
+    @property
+    def revision(self) -> int:
+        """Their revision in the records. A commit that expects it cannot follow a later change to any token."""
+        return self._table.head.revision if self._table.head else 0
+
     async def holder(self, token: bytes, max_age_wall_s: float = FRESH_WALL_S) -> Principal | None:
         """Return whose token this is, or None if it is not valid. A holder may be `max_age_wall_s` out of date."""
         if any(hmac.compare_digest(token, first) for first in self._first_tokens):

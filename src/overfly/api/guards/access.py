@@ -18,8 +18,10 @@ from overfly.api.guards.fair_starts import FairStarts
 from overfly.api.guards.limits import replaying
 from overfly.api.guards.preconditions import precondition_of, with_version
 from overfly.api.guards.revocable import AnswerEnded, is_held, while_held
+from overfly.api.guards.tries import TOKENS_REVISION_KEY
 from overfly.api.guards.waiting import HAS_LEFT, IS_WAITING, waiting_for
 from overfly.api.replies import as_http_errors, as_json, json_body
+from overfly.ground.network.calls import TOKENS_CHANGED
 from overfly.model.calls.preconditions import Precondition
 from overfly.model.calls.principal import DEFAULT_QUOTA, Principal, QuotaChange
 from overfly.model.errors import Unavailable
@@ -101,35 +103,41 @@ def guard_again(site: ASGIApp, tokens: Tokens, reject: Rejections) -> ASGIApp:
     It goes no further if its client has left. A client can draw out its sign of life, so the token is read after that.
     """
 
+    def is_presumed(scope: Scope) -> bool:
+        return tokens.presumed_holder(token_in(scope)) == cast(Principal, scope["holder"])
+
     async def guarded(scope: Scope, receive: Receive, send: Send) -> None:
-        is_presumed = _is_job(scope) and tokens.presumed_holder(token_in(scope)) == scope["holder"]
-        await (check_once if is_presumed and not scope[HAS_LEFT]() else check_first)(scope, receive, send)
+        needs_no_read = _is_job(scope) and is_presumed(scope) and not scope[HAS_LEFT]()
+        await (check_in_commit if needs_no_read else check_first)(scope, receive, send)
 
-    async def check_once(scope: Scope, receive: Receive, send: Send) -> None:
-        """A job is taken up only after a sign of life, so the read that follows that is the only one that it needs.
+    async def check_in_commit(scope: Scope, receive: Receive, send: Send) -> None:
+        """A job needs no read, since the leader admits or refuses it only if the tokens are still as presumed.
 
-        An answer that comes without one waits for that read instead. If the read shows another quota, the site's
-        answer is dropped, and the job starts again.
+        Any answer but an admission waits for a read all the same. If the tokens have changed, the site's answer is
+        dropped, and the job starts again.
         """
-        body, is_checked = (await receive())["body"], False  # It is whole by now.
-        instead: ASGIApp | None = None
-
-        async def is_as_presumed() -> bool:
-            nonlocal is_checked, instead
-            refusal, is_checked = await _authenticate(now := {**scope}, tokens, reject, 0.0), True
-            instead = refusal or (None if now["holder"] == scope["holder"] else check_first)
-            return instead is None
+        presumed, instead = {TOKENS_REVISION_KEY: tokens.revision}, cast(ASGIApp | None, None)
+        body = (await receive())["body"]  # It is whole by now.
 
         async def is_waiting() -> bool:
-            return await scope[IS_WAITING]() and await is_as_presumed()
+            nonlocal instead
+            if (has_answered := await scope[IS_WAITING]()) and not is_presumed(scope):
+                instead = check_first
+            return has_answered and instead is None
 
         async def send_if_as_presumed(message: Message) -> None:
-            if not is_checked and message.get("status", 503) != 503:
-                await is_as_presumed()
+            nonlocal instead
+            if (code := message.get("status")) == TOKENS_CHANGED.code:
+                instead = check_first
+            elif code not in (None, 201, 503):
+                refusal = await _authenticate(now := {**scope}, tokens, reject, 0.0)
+                instead = refusal or (None if now["holder"] == scope["holder"] else check_first)
             if instead is None:
                 await send(message)
 
-        await site({**scope, IS_WAITING: is_waiting}, replaying(body, receive), send_if_as_presumed)
+        await site(
+            {**scope, **presumed, IS_WAITING: is_waiting}, replaying(body, receive), send_if_as_presumed
+        )
         if instead is not None:
             await instead(scope, replaying(body, receive), send)
 

@@ -15,6 +15,8 @@ QUEUED_KEY = "queued_s"
 """The ASGI scope key of the mission time that a job has waited in its batch."""
 HAS_CREDIT_KEY = "has_credit"
 """The ASGI scope key that says that a try has got its credit."""
+TOKENS_REVISION_KEY = "tokens_revision"
+"""The ASGI scope key of the revision of the tokens by which a job's sender is presumed."""
 GRANT = "overfly-grant"
 """The header in which the site hands the API process the leader's `Grant`. No client sees it."""
 LEFT = "left"
@@ -43,4 +45,5 @@ def try_of(request: Request) -> ThisTry:
         scope.get(QUEUED_KEY, 0),
         scope.get(TURNED_AWAY_KEY, ()),
         scope.get(HAS_CREDIT_KEY, False),
+        scope.get(TOKENS_REVISION_KEY, 0),
     )

@@ -27,6 +27,8 @@ TOO_SLOW = replace(
     reason="the satellites' hosts are too slow for the fleet's clock, so no job is admitted until they keep up; "
     "ask again later, or have an operator lower the speed or add hosts",
 )
+TOKENS_CHANGED = Answer(421, reason="the tokens are not as they were presumed")
+"""Its site reads the tokens and starts the request again. No client sees this."""
 QUEUED = Answer(202)
 """An answer that only says that the data is waiting for its time on the line."""
 FLOW_WALL_S = 3600

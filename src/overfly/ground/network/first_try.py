@@ -48,6 +48,8 @@ class ThisTry(NamedTuple):
     """The marks of the jobs that this site has turned away since it last took a try: see `turned_away.py`."""
     has_credit: bool = False
     """Whether it has got its credit from the API process: see `service/credits.py`."""
+    tokens_revision: int = 0
+    """As in `Admit`."""
 
 
 class Troubles(NamedTuple):

@@ -411,6 +411,8 @@ class Admit(Request, frozen=True):
     """For how long before `received_s` the job had waited at the caller, in a batch."""
     surely_waited_s: float = 0
     """The least mission time that the wait which the client states can have taken."""
+    tokens_revision: int = 0
+    """The revision of the tokens by which `who` is only presumed, or 0 if the caller has made sure."""
 
 
 class HungUp(Request, frozen=True):

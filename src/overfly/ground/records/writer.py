@@ -7,6 +7,9 @@ another has taken over, whatever it believes.
 Writes reach the records in the order in which they were asked for, and all writes after a failed one fail too.
 Otherwise a plan could be stored without the earlier repair that freed its resources. Writes that queue up during one
 commit are batched into the next. Each batch expects the one before it, so the records can safely try it twice.
+
+A new job's write may also expect the *tokens* to be as its site presumed them. Raft then orders it against every
+revocation, and nobody need read them. That write alone may fail without harm, since a new job has freed nothing.
 """
 
 from collections import deque
@@ -29,6 +32,7 @@ from overfly.ground.records.schema import (
     revision_of,
 )
 from overfly.model.calls.audit_log import TOPICS, Act, AnyEntry, count_in, count_key, records_of
+from overfly.model.calls.principal import TOKENS
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future, spawn
 from overfly.model.jobs.history import JobHistory
@@ -44,11 +48,17 @@ class Deposed(Exception):
     """This site no longer leads, or cannot tell whether its last write happened."""
 
 
+class TokensChanged(Unavailable):
+    """The tokens are not as a request's site presumed, so nothing was done for that request."""
+
+
 class _Write(NamedTuple):
     put: dict[str, bytes]
     delete: tuple[str, ...] = ()
     expect: Mapping[str, int] = {}
     """The revisions that keys must have, which is 0 for a key that is absent."""
+    tokens_revision: int = 0
+    """If it is given, the write is left out unless the tokens still have it."""
 
     @property
     def keys(self) -> int:
@@ -87,6 +97,13 @@ class FencedWriter:
         if entry is None or entry.revision != self.term or self.has_stepped():
             raise Deposed
 
+    async def check_with_tokens(self, tokens_revision: int) -> None:
+        """As `check`, and raise `TokensChanged` unless the tokens still have this revision, if it is given."""
+        tokens = self._records.get(TOKENS) if tokens_revision else None
+        await self.check()
+        if tokens and revision_of(await tokens) != tokens_revision:
+            raise TokensChanged
+
     async def read_own(self, keys: Sequence[str]) -> list[Entry | None]:
         """Return these entries as of this writer's last finished write, or later. That seldom takes a round trip."""
         written = self._last_batch.get(BATCH, 0)
@@ -95,17 +112,18 @@ class FencedWriter:
             return entries
         return await self._records.get_many(keys)
 
-    async def save(self, *jobs: tuple[JobRecord, LiveJob | None]) -> None:
+    async def save(self, *jobs: tuple[JobRecord, LiveJob | None], tokens_revision: int = 0) -> None:
         """Write these jobs in one transaction: each one's record, and its plan if that is new.
 
         If a job has its first plan and its key is already in the records, the transaction fails with `Deposed`.
+        Only a new job that has moved no other may have a `tokens_revision`. It can then fail with `TokensChanged`.
         """
         put = {JOB + record.key: encode(record) for record, _ in jobs}
         put |= {LIVE + record.key: encode(live) for record, live in jobs if live}
         absent = {JOB + record.key: 0 for record, live in jobs if live and live.plan.is_first}
         if any(live and not live.plan.is_first for _, live in jobs):
             put |= self.battery_records()
-        await self._write(_Write(put, expect=absent))
+        await self._write(_Write(put, expect=absent, tokens_revision=tokens_revision))
 
     async def end(
         self, history: JobHistory, earliest_due_s: float, act: Act | None = None, delete: tuple[str, ...] = ()
@@ -166,7 +184,8 @@ class FencedWriter:
 
         The write does not wait for others, and so is in no order with them.
         """
-        await self._commit(put, delete, {})
+        if await self._try_to_commit(put, delete, {}) is None:
+            raise Deposed
 
     def add_to_next_batch(self, key: str, value: bytes) -> None:
         """Have a small entry written no later than any write in order that is asked for from now on."""
@@ -183,7 +202,11 @@ class FencedWriter:
 
     def _write(self, write: _Write) -> Future[None]:
         written: Future[None] = Future()
-        self._queue.append((write._replace(put=write.put | self._for_next_batch), written))
+        if self._for_next_batch and write.tokens_revision:
+            self._queue.append((_Write(self._for_next_batch), Future()))
+        else:
+            write = write._replace(put=write.put | self._for_next_batch)
+        self._queue.append((write, written))
         self._for_next_batch = {}
         if not self._writing:
             spawn(self._drain())
@@ -193,24 +216,35 @@ class FencedWriter:
         self._writing = True
         while self._queue:
             batch = self._next_batch()
-            latest: dict[str, bytes | None] = {}
-            for write, _ in batch:
-                latest |= write.put | dict.fromkeys(write.delete)
-            put = {key: value for key, value in latest.items() if value is not None}
-            delete = tuple(key for key, value in latest.items() if value is None)
+            writes = [write for write, _ in batch]
+            tokens_revision = max(write.tokens_revision for write in writes)
             try:
-                if not self._deposed:
-                    expect = dict(pair for write, _ in batch for pair in write.expect.items())
-                    revision = await self._commit(put | {BATCH: b""}, delete, expect | self._last_batch)
-                    self._last_batch = {BATCH: revision}
+                while not (self._deposed or await self._commit_batch(writes, tokens_revision)):
+                    self._deposed, tokens_revision = not tokens_revision, 0
             except Deposed:
                 self._deposed = True
-            for _, written in batch:
+            for write, written in batch:
                 if self._deposed:
                     written.fail(Deposed())
+                elif write.tokens_revision not in (0, tokens_revision):
+                    written.fail(TokensChanged())
                 else:
                     written.resolve(None)
         self._writing = False
+
+    async def _commit_batch(self, writes: list[_Write], tokens_revision: int) -> bool:
+        """Commit the writes that presume this revision of the tokens, or none. Return whether that held."""
+        latest: dict[str, bytes | None] = {}
+        expect = {TOKENS: tokens_revision} if tokens_revision else {}
+        for write in (write for write in writes if write.tokens_revision in (0, tokens_revision)):
+            latest |= write.put | dict.fromkeys(write.delete)
+            expect |= write.expect
+        put = {key: value for key, value in latest.items() if value is not None}
+        delete = tuple(key for key, value in latest.items() if value is None)
+        revision = await self._try_to_commit(put | {BATCH: b""}, delete, expect | self._last_batch)
+        if revision is not None:
+            self._last_batch = {BATCH: revision}
+        return revision is not None
 
     def _next_batch(self) -> list[tuple[_Write, Future[None]]]:
         batch = [self._queue.popleft()]
@@ -222,11 +256,6 @@ class FencedWriter:
         ):
             batch.append(self._queue.popleft())
         return batch
-
-    async def _commit(self, put: dict[str, bytes], delete: tuple[str, ...], expect: Mapping[str, int]) -> int:
-        if (revision := await self._try_to_commit(put, delete, expect)) is None:
-            raise Deposed
-        return revision
 
     async def _try_to_commit(
         self, put: dict[str, bytes], delete: tuple[str, ...], expect: Mapping[str, int]

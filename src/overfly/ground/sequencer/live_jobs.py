@@ -16,7 +16,7 @@ from overfly.ground.bugs import Bug
 from overfly.ground.estimation.incidents import IncidentLog
 from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import LiveJob
-from overfly.ground.records.writer import Deposed, FencedWriter
+from overfly.ground.records.writer import Deposed, FencedWriter, TokensChanged
 from overfly.ground.sequencer.admission.usage import Usage
 from overfly.ground.sequencer.booking.committer import Committer
 from overfly.ground.sequencer.booking.pass_schedule import PassSchedule
@@ -38,6 +38,7 @@ from overfly.model.events.failures import InternalError
 from overfly.model.events.jobs import Admitted
 from overfly.model.future import Future
 from overfly.model.jobs.job import JobRecord
+from overfly.model.jobs.plan import Reservations
 from overfly.model.messaging.messages import EXPIRY_S
 from overfly.model.ports import SiteHost, next_turn
 
@@ -96,18 +97,35 @@ class LiveJobs:
         shards.hear(said.Erred, lambda word: self.log_bug(word.key, word.bug))
         shards.hear(said.Unfollow, self._unfollow)
 
-    async def admit(self, record: JobRecord, live: LiveJob) -> None:
+    async def admit(self, record: JobRecord, live: LiveJob, tokens_revision: int = 0) -> None:
         """Save a new job whose plan has just been committed, and hand it to its shard.
 
         It counts against its analyst's shares at once, since that analyst's next job does not wait for the write.
         """
         self._count(record, live)
         try:
-            await self._save(said.Save(record, live))
+            await self._save_new(said.Save(record, live), tokens_revision)
         except Unavailable:
             self.usage.forget(record.key)
             self.usage.discount(record.key)
             await self.sources.let_go(live.job)
+            raise
+
+    async def _save_new(self, asked: said.Save, tokens_revision: int) -> None:
+        """A change that has moved other jobs cannot be taken back once it is queued, so it reads the tokens first."""
+        key = asked.record.key
+        if tokens_revision and len(self._committer.unsaved.get(key, ())) > 1:
+            try:
+                await self._writer.check_with_tokens(tokens_revision)
+            except Unavailable:
+                self.take_back(key)
+                raise
+            tokens_revision = 0
+        try:
+            await self._save(asked, tokens_revision)
+        except TokensChanged:
+            self._committer.release([Reservations(key)])
+            self._planners.note_withdrawn(key)
             raise
 
     def inherit(self, record: JobRecord, live: LiveJob, *, is_logged: bool) -> None:
@@ -186,7 +204,7 @@ class LiveJobs:
             if other in self._waiting:
                 self._waiting.pop(other)[1].fail(Unavailable())
 
-    async def _save(self, asked: said.Save) -> None:
+    async def _save(self, asked: said.Save, tokens_revision: int = 0) -> None:
         key, committer = asked.record.key, self._committer
         if asked.live and not committer.is_current(asked.live.plan):
             raise Unavailable("the plan has been taken back")
@@ -195,13 +213,13 @@ class LiveJobs:
         if all(other in self._waiting for other in keys):
             saves, outcomes = zip(*map(self._waiting.pop, keys), strict=True)
             committer.note_saved(save.record.key for save in saves if save.live)
-            await self._write(saves)
+            await self._write(saves, tokens_revision)
             for outcome in outcomes:
                 outcome.resolve(None)
         await written
 
-    async def _write(self, saves: Sequence[said.Save]) -> None:
-        await self._writer.save(*((job.record, job.live) for job in saves))
+    async def _write(self, saves: Sequence[said.Save], tokens_revision: int) -> None:
+        await self._writer.save(*((job.record, job.live) for job in saves), tokens_revision=tokens_revision)
         for job in saves:
             record = job.record
             if is_new := record.key not in self.saved:

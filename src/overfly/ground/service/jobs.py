@@ -133,6 +133,7 @@ class JobService:
             queued_s=min(received_s, this_try.queued_s),
             turned_away_s=self._untold.hand_over(self._host.now()),
             surely_waited_s=self._membership.speeds.passed_s(waited_wall_s, came_s, running_s),
+            tokens_revision=this_try.tokens_revision,
         )
         lead = self._membership.lead
         return replace(answer, grant=_NO_ROOM) if not answer.grant and lead and lead.is_behind else answer

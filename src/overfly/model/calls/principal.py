@@ -111,5 +111,7 @@ class Principal(Extensible, frozen=True):
         return self.sees_all or record.owner in self.owners
 
 
+TOKENS = "tokens"
+"""The key in the job records that every change to a token or a quota writes."""
 FIRST_OPERATOR = Principal("", "operator")
 """The operator who holds the token that the fleet was started with. No other token can have an empty name."""

@@ -65,6 +65,8 @@ class Submission:
     shared_until_s: float
     """Until when another client of the job, which has heard no answer, may try again."""
     ticket: Ticket | None
+    tokens_revision: int
+    """The oldest that any of its tries has presumed, since each of them can keep it alive. 0 if none has."""
     on_try: Callable[[], None] = lambda: None
     """It is called when a try begins or ceases to wait."""
     has_overlapped: bool = False
@@ -165,6 +167,8 @@ class Submissions:
                 break
             if is_again:
                 self._note_retry(earlier, site, received_s)
+                presumed = filter(None, (earlier.tokens_revision, request.tokens_revision))
+                earlier.tokens_revision = min(presumed, default=0)
                 earlier.tries = [*(one for one in earlier.tries if one.until_s > received_s), waiting]
                 earlier.on_try()
             await earlier.decided
@@ -186,6 +190,7 @@ class Submissions:
             (site, received_s),
             shared_until_s,
             request.ticket,
+            request.tokens_revision,
         )
         self._deciding[job.key] = self._clock.now(), mark_of(who.owner, job.key)
         close = partial(self._close, submission, this_try, came_promptly=came_promptly)

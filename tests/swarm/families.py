@@ -32,6 +32,7 @@ ADDITIONS = {
     seeds.FIRST_UNEVEN: 0.1,
     seeds.FIRST_PREVIEWING: 0.2,
     seeds.FIRST_READING: 0.3,
+    seeds.FIRST_POOLING: 0.3,
 }
 """What can be added to any seed, and the share of seeds that get it."""
 

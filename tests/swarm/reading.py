@@ -15,6 +15,7 @@ from tests.swarm.trial import Event, Outcome, Trial
 
 LATER_S = (0, 20, 20, 300, 1500, 4000, 7000)
 """How long after the last of its sources a reader is submitted."""
+_READERS = "reader", "order"
 _OPS = tuple("orthorectify" if op == "change" else op for op in OPS)
 """`change` cannot read a product."""
 
@@ -60,7 +61,7 @@ def _reader(rng: Random, key: str, sources: list[str], captures: list[Json]) -> 
 def reading(seed: int, base: type[Trial]) -> type[Trial]:
     rng = Random(f"{seed} readers")
 
-    class ReadingTrial(base):
+    class ReadingTrial(watching_sources(base)):
         def __init__(
             self, folder: Path, shape: str, workload: Sequence[Submission], *given: Any, **more: Any
         ) -> None:
@@ -68,9 +69,21 @@ def reading(seed: int, base: type[Trial]) -> type[Trial]:
             super().__init__(
                 folder, shape, with_readers(rng, workload) if has_ground else workload, *given, **more
             )
+
+    return ReadingTrial
+
+
+def watching_sources(base: type[Trial]) -> type[Trial]:
+    """Return a kind of trial that holds every job with a `product` step to the rules for readers."""
+    if hasattr(base, "_watch_sources"):
+        return base
+
+    class WatchingTrial(base):
+        def __init__(self, *given: Any, **more: Any) -> None:
+            super().__init__(*given, **more)
             self._taken_away: dict[str, str] = {}
             self._untrue: list[str] = []
-            self._sources: dict[str, list[str]] = {}
+            self.sources: dict[str, list[str]] = {}
             self._inner_commit, self.world.cluster.commit = self.world.cluster.commit, self._watch_sources
             self.listeners.append(self._note_store_down)
 
@@ -97,11 +110,11 @@ def reading(seed: int, base: type[Trial]) -> type[Trial]:
             """Check at every write that each reader under way has its sources, and that those are held."""
             revision, cluster = self._inner_commit(expect, put, delete), self.world.cluster
             horizon = head_of(cluster.get(HEAD)).horizon
-            for reader in (it for it in self.records() if it.key.startswith("reader") and not it.ended):
-                if reader.key not in self._sources:
+            for reader in (it for it in self.records() if it.key.startswith(_READERS) and not it.ended):
+                if reader.key not in self.sources:
                     steps = decode_live(cluster.get(LIVE + reader.key).value).job.product_steps
-                    self._sources[reader.key] = [step.job for step in steps]
-                for source in map(self.record, self._sources[reader.key]):
+                    self.sources[reader.key] = [step.job for step in steps]
+                for source in map(self.record, self.sources[reader.key]):
                     is_removed = cluster.get(TOMBSTONE + source.key) or horizon.covers_product(source)
                     if (source.delivery and is_removed) or cluster.get(NEEDED + source.key) is None:
                         self._taken_away.setdefault(
@@ -114,7 +127,7 @@ def reading(seed: int, base: type[Trial]) -> type[Trial]:
             own, upset = [], {it.key: it.ended_s for it in self.records() if it.status == "cancelled"}
             for event in self.events:
                 keys = event["jobs"] if event["event"] == "failure" else [event.get("job")]
-                sources = [source for key in keys for source in self._sources.get(key, ())]
+                sources = [source for key in keys for source in self.sources.get(key, ())]
                 if not any(upset.get(source, math.inf) <= event["t"] for source in sources):
                     own.append(event)
                 if event["event"] in ("failure", "failed") or event.get("cause") == "outage":
@@ -132,4 +145,4 @@ def reading(seed: int, base: type[Trial]) -> type[Trial]:
             problems = [*outcome.problems, *self._taken_away.values(), *self._untrue, *held]
             return Outcome(problems, outcome.figures | {"readers_delivered": read})
 
-    return ReadingTrial
+    return WatchingTrial

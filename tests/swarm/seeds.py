@@ -31,6 +31,7 @@ from tests.swarm.jobs import LONGEST_DEADLINE_S, random_surge, random_workload, 
 from tests.swarm.lagging import lagging
 from tests.swarm.nemesis import COUNTS, DURATIONS_S, Nemesis
 from tests.swarm.orbits import changing_trial
+from tests.swarm.pooling import pooling
 from tests.swarm.previewing import previewing
 from tests.swarm.reading import reading
 from tests.swarm.removing import removing
@@ -103,6 +104,8 @@ FIRST_PREVIEWING = 1_000_000_000_000_000
 """Add this to any seed, and most of its jobs ask for previews: see `previewing.py`."""
 FIRST_READING = 10_000_000_000_000_000
 """Likewise, with jobs that read other jobs' products, if the fleet has `[ground]`."""
+FIRST_POOLING = 100_000_000_000_000_000
+"""Likewise, with a crowd of orders that share tiles, if the fleet can merge them."""
 LOW_SPEEDS = (30, 10, 30, 10, 30, 10, 3, 1)
 """Seeds take these in turn. The lowest are rare, since a seed's cost is that of its heartbeats."""
 BRIEF_DURATIONS_WALL_S = (0.3, 0.9, 1.2, 2.5, 6, 25)
@@ -131,6 +134,9 @@ def play(seed: int, folder: Path | None = None, new_trial: type[Trial] = Trial) 
     if folder is None:
         with tempfile.TemporaryDirectory() as scratch:
             return play(seed, Path(scratch), new_trial)
+    if seed >= FIRST_POOLING:
+        result = play(seed - FIRST_POOLING, folder, pooling(seed, new_trial))
+        return result._replace(seed=seed, setting=f"{result.setting}, shared tiles")
     if seed >= FIRST_READING:
         result = play(seed - FIRST_READING, folder, reading(seed, new_trial))
         return result._replace(seed=seed, setting=f"{result.setting}, products as inputs")

@@ -21,6 +21,7 @@ from overfly.audit.holdings import trace_outputs
 from overfly.audit.injection import check_inactive_nodes
 from overfly.audit.inputs import check_inputs
 from overfly.audit.job_log import JobLog
+from overfly.audit.pool import check_order
 from overfly.audit.previews import check_previews
 from overfly.audit.products import Products
 from overfly.audit.status import check_status
@@ -83,6 +84,7 @@ def check_batch(audit: Audit, groups: LinkGroups, repairs: Repairs, batch: Itera
         check_answers(audit, log)
         check_status(audit, log)
         check_feasibility(audit, log)
+        check_order(audit, log)
         if (job := log.job) and log.events and _makes_sense(audit, log, job, sizes_mb := audit.sizes_mb(job)):
             traces = trace_outputs(audit, log, sizes_mb)
             executions.add(log, job, sizes_mb, traces)
@@ -95,10 +97,11 @@ def check_batch(audit: Audit, groups: LinkGroups, repairs: Repairs, batch: Itera
             previewed_mb += check_previews(audit, log, job)
     products.finish()
     check_cloud(audit, logs)
+    ordered = [log for log in logs if not audit.is_cell(log.key)]
     count, index = groups.count, audit.fleet.index
     return Findings(
-        outcomes=Packed(outcome_of(audit, log, log.job) for log in logs if log.job),
-        admissions=Packed(wait for log in logs for wait in admission_waits(log)),
+        outcomes=Packed(outcome_of(audit, log, log.job) for log in ordered if log.job),
+        admissions=Packed(wait for log in ordered for wait in admission_waits(log)),
         replanned=[repairs.misses_behind(log) for log in logs if log.all(Replanned)],
         commands=Packed(command for log in logs for command in first_commands(audit, log)),
         flight=Packed(work for log in logs for work in flight_work(audit, log)),

@@ -28,6 +28,7 @@ from overfly.audit.figures import (
 from overfly.audit.flight import check_flight
 from overfly.audit.injection import check_injection
 from overfly.audit.orbit_changes import check_versions
+from overfly.audit.pool import check_pool
 from overfly.audit.previews import check_preview_volume
 from overfly.audit.record import gc_paused, read_record
 from overfly.audit.variation import check_variation
@@ -55,6 +56,7 @@ def check(folder: Path) -> Verdict:
         lambda: check_commands(audit, [command for batch in found for command in batch.commands]),
         partial(check_added_contacts, audit),
         partial(check_variation, audit),
+        partial(check_pool, audit),
         partial(_check_outcomes, audit, repairs, found),
         partial(_check_contacts, audit),
         partial(check_preview_volume, audit, sum(batch.previewed_mb for batch in found)),
@@ -88,6 +90,8 @@ def _run(audit: Audit, verdict: Verdict, rules: Sequence[Callable[[], T]]) -> li
 def _check_outcomes(audit: Audit, repairs: Repairs, found: list[Findings]) -> Figures:
     outcomes = [outcome for batch in found for outcome in batch.outcomes]
     check_summary(audit, outcomes, figures := job_figures(outcomes))
+    if (run := audit.record.pooled_run).submitted:
+        figures |= {"orders_pooled": len(run.orders), "cells": len(run.cells)}
     figures |= admission_figures(audit, [wait for batch in found for wait in batch.admissions])
     return figures | repairs.figures([misses for batch in found for misses in batch.replanned])
 

@@ -9,7 +9,7 @@ from functools import cached_property
 from itertools import dropwhile
 from typing import NamedTuple
 
-from overfly.audit.events import Booked, Delivered, Failure, JobEvent, Ordered, Replanned, Stored
+from overfly.audit.events import Booked, Delivered, Failure, JobEvent, Ordered, Pooled, Replanned, Stored
 from overfly.audit.geometry import Orbits
 from overfly.audit.job_log import JobLog, JobLogs
 from overfly.audit.outages import Outages
@@ -57,6 +57,9 @@ class Audit:
                 self.setbacks[key].append(failure)
         for events in record.job_events.naming("replanned"):
             self._follow_repairs(events)
+        self.pooled: defaultdict[str, list[Pooled]] = defaultdict(list)
+        for event in record.pooled:
+            self.pooled[event.job].append(event)
         self.job_logs = JobLogs(record)
         self.room = Room(record, self.job_logs, self.outages)
         self._jobs: dict[str, Job | None] = {}
@@ -66,7 +69,8 @@ class Audit:
         for overrun in self.overruns:
             for node in overrun.about or (overrun.node,):
                 self.overruns_of[node].append(overrun)
-        self.ran_out = record.end_s >= run_limit_s(record.workload, record.fleet) - self.tolerance.act_s
+        ordered = record.workload[: len(record.workload) - len(record.pooled_run.cells)]
+        self.ran_out = record.end_s >= run_limit_s(ordered, record.fleet) - self.tolerance.act_s
         self.ends_without_control = self.outages.control_is_out(record.end_s, self.tolerance.act_s)
 
     def job(self, key: str | None) -> Job | None:
@@ -74,6 +78,10 @@ class Audit:
         if key is not None and key not in self._jobs:
             self._jobs[key] = log.job if (log := self.job_logs.get(key)) else None
         return None if key is None else self._jobs[key]
+
+    def is_cell(self, key: str) -> bool:
+        """Return whether a job is a shared tile, which no client has ordered or fetches."""
+        return key in self.record.pooled_run.cells
 
     def next_overrun_s(self, from_s: float) -> float:
         """Return when any node first logged an overrun from `from_s` on, or infinity."""

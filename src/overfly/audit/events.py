@@ -43,6 +43,13 @@ class Elected(Logged):
     """A site has begun to lead. A record need not have this event."""
 
 
+class Pooled(Logged):
+    """An order has been admitted as the merging of these cells."""
+
+    job: str
+    cells: tuple[str, ...]
+
+
 class FleetHeard(Logged, tag="fleet_heard"):
     """A node has heard a version of the fleet, or has found it on its disk. A record need not have this event."""
 
@@ -358,7 +365,7 @@ Event = (
     Started | FleetChanged | Failure | Incident | Fault | Booked | Ordered | Replanned | Delivered | Failed
     | Captured | Computed | Saved | Superseded | Stored | Kept | Released | SetAside | ReadAgain
     | PassesDenied | DenialWithdrawn | RemovalAsked | RemovalFound | ProductDeleted | Expired | Uploaded
-    | Disturbance | SpareDeclined | FleetHeard | Abandoned | Drawing | Relayed | Elected | Previewed
+    | Disturbance | SpareDeclined | FleetHeard | Abandoned | Drawing | Relayed | Elected | Previewed | Pooled
 )  # fmt: skip
 
 

@@ -10,7 +10,7 @@ import numpy as np
 
 from overfly.audit.context import Audit
 from overfly.audit.events import Booked, Captured, Computed, Kept, Ordered, Output, Stored
-from overfly.audit.geometry import Orbits, angle_deg, ground_points, samples
+from overfly.audit.geometry import angle_deg, ground_points, samples
 from overfly.audit.holdings import Traces, piece_named
 from overfly.audit.job_log import JobLog
 from overfly.audit.outages import KILLS, STOPS
@@ -51,8 +51,7 @@ class Executions:
         self.runs: list[Run] = []
 
     def add(self, log: JobLog, job: Job, sizes_mb: dict[str, float], traces: Traces) -> None:
-        if log.start_s > log.earliest_start_s + self._audit.tolerance.act_s:
-            self._check_start(log, job, self._audit.orbits)
+        check_start(self._audit, log, job)
         commanded_s = {command.node: command.t for command in reversed(log.all(Ordered))}
         for event in log.all(Captured) + log.all(Computed):
             step = job.step[event.step]
@@ -83,38 +82,6 @@ class Executions:
         for kept in log.all(Kept):
             if kept.output not in log.made:
                 self._audit.flag(Rule.STEP, f"{piece_named(kept)} is of an output that nothing made")
-
-    def _check_start(self, log: JobLog, job: Job, orbits: Orbits) -> None:
-        """Flag a job whose start, and so its deadline, was put off past a time that allowed one of its captures.
-
-        Only the time from the try that was admitted counts, since ground control may not have heard the earlier ones.
-        If all captures need daylight, no time counts whose deadline would pass before the last of them has any.
-        """
-        booked_s = log.all(Booked)[0].t
-        asked_s = max((call.sent for call in log.submits if call.sent <= booked_s), default=log.submitted_s)
-        earliest_s = asked_s + job.not_before_s
-        fleet, step_s = self._audit.fleet, 60
-        time_s = np.arange(earliest_s, log.start_s + job.deadline_s, step_s)
-        allowed = []
-        for step in (step for step in job.steps if step.op == CAPTURE):
-            from_s, until_s = step.window_s(fleet.epoch)
-            _, up = ground_points(np.full(len(time_s), step.lat), np.full(len(time_s), step.lon))
-            least_deg = (
-                -90 if step.min_sun_elevation_deg is None else step.min_sun_elevation_deg + _SUN_MODEL_DEG
-            )
-            is_lit = 90 - angle_deg(orbits.sun(time_s), up) >= least_deg
-            allowed.append((step, from_s, time_s[is_lit & (from_s <= time_s) & (time_s <= until_s)]))
-        if all(step.min_sun_elevation_deg is not None for step, _, _ in allowed):
-            firsts_s = (times_s.min(initial=log.start_s + job.deadline_s) for _, _, times_s in allowed)
-            earliest_s = max([earliest_s, *(first_s - job.deadline_s for first_s in firsts_s)])
-        # The last daylight of the day of the order may be passed over, and so may that at the opening of a window.
-        for step, from_s, times_s in allowed:
-            allowed_s = times_s[times_s < log.start_s - step_s]
-            if (allowed_s > max(from_s, earliest_s) + _LAST_LIGHT_S).any():
-                return self._audit.flag(
-                    Rule.LATE,
-                    f"job {log.key}: starts at {log.start_s:.1f} s, but {step.id} was possible at {allowed_s[0]:.1f} s",
-                )
 
     def _capture(self, event: Captured, step: Step, log: JobLog, commanded_s: float | None) -> str | None:
         """Return what is wrong with a capture, or None. Its geometry is checked later."""
@@ -231,3 +198,36 @@ def _check_geometry(audit: Audit, captures: list[_Capture]) -> None:
 
 def _named(event: Captured | Computed) -> str:
     return f"job {event.job}: {event.output} on {event.node} ({event.start:.1f} to {event.t:.1f} s)"
+
+
+def check_start(audit: Audit, log: JobLog, job: Job) -> None:
+    """Flag a job whose start, and so its deadline, was put off past a time that allowed one of its captures.
+
+    Only the time from the try that was admitted counts, since ground control may not have heard the earlier ones.
+    If all captures need daylight, no time counts whose deadline would pass before the last of them has any.
+    """
+    if log.start_s <= log.submitted_s + job.not_before_s + audit.tolerance.act_s:
+        return None
+    booked_s = log.all(Booked)[0].t
+    asked_s = max((call.sent for call in log.submits if call.sent <= booked_s), default=log.submitted_s)
+    earliest_s = asked_s + job.not_before_s
+    fleet, step_s = audit.fleet, 60
+    time_s = np.arange(earliest_s, log.start_s + job.deadline_s, step_s)
+    allowed = []
+    for step in (step for step in job.steps if step.op == CAPTURE):
+        from_s, until_s = step.window_s(fleet.epoch)
+        _, up = ground_points(np.full(len(time_s), step.lat), np.full(len(time_s), step.lon))
+        least_deg = -90 if step.min_sun_elevation_deg is None else step.min_sun_elevation_deg + _SUN_MODEL_DEG
+        is_lit = 90 - angle_deg(audit.orbits.sun(time_s), up) >= least_deg
+        allowed.append((step, from_s, time_s[is_lit & (from_s <= time_s) & (time_s <= until_s)]))
+    if all(step.min_sun_elevation_deg is not None for step, _, _ in allowed):
+        firsts_s = (times_s.min(initial=log.start_s + job.deadline_s) for _, _, times_s in allowed)
+        earliest_s = max([earliest_s, *(first_s - job.deadline_s for first_s in firsts_s)])
+    # The last daylight of the day of the order may be passed over, and so may that at the opening of a window.
+    for step, from_s, times_s in allowed:
+        allowed_s = times_s[times_s < log.start_s - step_s]
+        if (allowed_s > max(from_s, earliest_s) + _LAST_LIGHT_S).any():
+            return audit.flag(
+                Rule.LATE,
+                f"job {log.key}: starts at {log.start_s:.1f} s, but {step.id} was possible at {allowed_s[0]:.1f} s",
+            )

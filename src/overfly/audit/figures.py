@@ -18,6 +18,7 @@ from overfly.audit.previews import first_preview_s
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Figure, Rule
 from overfly.model.jobs.job import CAPTURE, Job
+from overfly.model.jobs.job_format import job_for_any_fleet
 
 Figures = dict[str, Figure]
 
@@ -66,9 +67,11 @@ class Outcome(NamedTuple):
 
 def outcome_of(audit: Audit, log: JobLog, job: Job) -> Outcome:
     likely_by_s = next((plan.likely_by_s for plan in log.all(Booked) if log.ending != "cancelled"), None)
+    line = audit.record.pooled_run.orders.get(log.key)
+    ordered = (line and job_for_any_fleet(line.job)) or job
     return Outcome(
         priority=job.priority,
-        captures=sum(step.op == CAPTURE for step in job.steps),
+        captures=sum(step.op == CAPTURE for step in ordered.steps),
         is_admitted=log.admission is not None,
         is_refused=log.refused,
         ending=log.ending,

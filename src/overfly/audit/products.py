@@ -19,6 +19,7 @@ from overfly.audit.removals import removable_s
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
 from overfly.imaging.imager import Imager
+from overfly.imaging.products_read import as_taken
 from overfly.imaging.raster import Shot
 from overfly.model.errors import OverflyError
 from overfly.model.fleets.fleet import Fleet
@@ -77,13 +78,14 @@ class Products:
         gone_s = removable_s(audit, log)
         uploads = log.all(Uploaded) if audit.fleet.settings.product_store else []
         uploads_s = [event.t for event in uploads if event.sha256 == accepted.sha256]
-        if uploads_s and gone_s == math.inf and not audit.ends_without_control:
+        must_be_fetched = gone_s == math.inf and not (audit.ends_without_control or audit.is_cell(log.key))
+        if uploads_s and must_be_fetched:
             self._check_upload(log, on_ground, fetches)
         needed_s = min([gone_s, *uploads_s])
         if wrong := self._wrong_copies(on_ground, decided_s, delivered_s, accepted.node, needed_s):
             audit.flag(Rule.GROUND_COPIES, f"job {log.key}: the product {wrong}")
         survives = uploads_s or all(part.holders(audit.record.end_s) for part in on_ground)
-        if not fetches and survives and gone_s == math.inf and not audit.ends_without_control:
+        if not fetches and survives and must_be_fetched:
             audit.flag(Rule.VANISHED, f"job {log.key}: delivered at {accepted.t:.1f} s, but never fetched")
 
     def finish(self) -> None:
@@ -223,7 +225,7 @@ def _remade(imager: Imager, recipe: _Recipe, product_of: Callable[[str], bytes])
         if step.id in shots:
             made[step.id] = imager.capture(shots[step.id], size_mb, product=product)
         elif step.op == PRODUCT:
-            made[step.id] = product_of(step.job)
+            made[step.id] = as_taken(product_of(step.job), step.outline)
         else:
             made[step.id] = imager.compute(step.op, [made[s] for s in step.inputs], size_mb, product=product)
     return made[job.product]

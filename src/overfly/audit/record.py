@@ -31,6 +31,7 @@ from overfly.audit.events import (
     Incident,
     JobEvent,
     PassesDenied,
+    Pooled,
     ProductDeleted,
     RemovalAsked,
     RemovalFound,
@@ -40,6 +41,7 @@ from overfly.audit.events import (
     read_lines,
 )
 from overfly.audit.job_events import JobEvents
+from overfly.audit.pooled import PooledRun, as_run
 from overfly.model.errors import InputError
 from overfly.model.fleets.almanac import Almanac, FleetVersion
 from overfly.model.fleets.fleet import Fleet
@@ -47,6 +49,7 @@ from overfly.model.fleets.fleet_file import load_fleet
 from overfly.model.fleets.roster import RosterChange
 from overfly.model.fleets.variation import EXACT, Variation
 from overfly.model.inputs.decoding import UNDECODABLE
+from overfly.model.jobs.job_format import key_of
 from overfly.processes.parallel import side_by_side
 from overfly.workloads import faults
 from overfly.workloads.changes import read_changes, versions_of
@@ -112,6 +115,7 @@ class Events:
     commits: list[FleetChanged] = field(default_factory=list)
     versions_heard: list[FleetHeard] = field(default_factory=list)
     denials: list[PassesDenied] = field(default_factory=list)
+    pooled: list[Pooled] = field(default_factory=list)
     removals: list[RemovalAsked] = field(default_factory=list)
     removals_found: list[RemovalFound] = field(default_factory=list)
     """The removals that have reached the job records, whether a site has written or read them."""
@@ -149,6 +153,8 @@ class Events:
                 self.removals.append(event)
             elif isinstance(event, PassesDenied):
                 self.denials.append(event)
+            elif isinstance(event, Pooled):
+                self.pooled.append(event)
             elif isinstance(event, Failure):
                 self.failures.append(event)
             elif isinstance(event, Incident):
@@ -185,6 +191,7 @@ class Events:
             self.removals,
             self.removals_found,
             self.denials,
+            self.pooled,
         ]
 
 
@@ -204,6 +211,8 @@ class Record(Events):
     """The contacts that were added to the standing plan, and for which `a` did not point."""
     versions: tuple[FleetVersion, ...] = ()
     """Every version of the fleet but the first. The world follows them, whether or not they were committed."""
+    pooled_run: PooledRun = field(default_factory=PooledRun)
+    """It is empty unless the run had `--pool`. The `workload` and the `calls` then have the cells too."""
 
 
 @contextmanager
@@ -227,13 +236,20 @@ def read_record(folder: Path, only: str | None = None) -> Record:
         raise InputError(f"{folder} is not a record: it has no events/. Name the --out folder of a run.")
     fleet = load_fleet(_required(folder, "fleet.toml"))
     faults_path = _find(folder, "faults.jsonl")
+    calls = read_calls(_required(folder, "history.jsonl"))
+    submitted = read_workload(submitted_path) if (submitted_path := _find(folder, "submitted.jsonl")) else []
+    if path := _find(folder, "cell_history.jsonl"):
+        keys = {key_of(line.job) for line in submitted}
+        calls += (
+            call for call in read_calls(path) if call.key in keys
+        )  # A cell that was refused has not run.
     record = Record(
         fleet,
         _read_summary(_required(folder, "summary.json")),
         read_workload(_required(folder, "workload.jsonl")),
         None,
         [],
-        sorted(read_calls(_required(folder, "history.jsonl")), key=lambda call: call.sent),
+        sorted(calls, key=lambda call: call.sent),
         faults.read_variation(faults_path or _find(folder, "variation.jsonl")),
     )
     record.end_s = max((call.returned for call in record.calls), default=0.0)
@@ -241,6 +257,8 @@ def read_record(folder: Path, only: str | None = None) -> Record:
     for events in side_by_side([partial(_read_events, some, only) for some in _in_portions(paths)]):
         record.extend(events)
     record.sort()
+    if submitted_path:
+        record.workload, record.pooled_run = as_run(record.workload, submitted, calls, record.pooled)
     almanac = Almanac(_read_versions(folder, record))
     almanac.settle(
         {event.version: event.settled_s for event in record.commits if event.settled_s is not None}

@@ -50,6 +50,12 @@ class Rule(StrEnum):
     INPUT_NAMED = "inputs.named"
     INPUT_TAKEN = "inputs.taken"
     INPUT_REASON = "inputs.reason"
+    POOL_RECORD = "pool.record"
+    POOL_CELL = "pool.cell"
+    POOL_GROUND = "pool.ground"
+    POOL_TERMS = "pool.terms"
+    POOL_STEPS = "pool.steps"
+    POOL_CANCELLED = "pool.cancelled"
     EVENTS = "record.events"
     CLIENTS = "record.clients"
     FAULTS = "record.faults"
@@ -65,6 +71,7 @@ _HEADINGS = {
     "promise-4": "4. Status never moves backward",
     "promise-5": "5. Admitted means feasible",
     "inputs": "Products as inputs",
+    "pool": "Shared tiles",
     "record": "The record is whole and agrees with itself",
 }
 
@@ -110,7 +117,7 @@ def render(verdict: Verdict) -> str:
     lines.append("")
     for group, heading in _HEADINGS.items():
         broken = [rule for rule in Rule if verdict.counts[rule] and rule.startswith(f"{group}.")]
-        if group == "inputs" and not broken:
+        if group in ("inputs", "pool") and not broken:
             continue  # Most runs have none.
         lines.append(f"{'BROKEN' if broken else 'held':<7}{heading}")
         for rule in broken:

@@ -27,6 +27,11 @@ Products = Annotated[Path | None, typer.Option(help="A folder to keep the fetche
 # Previews show a job's first capture long before its product. They are off since a workload's jobs say for themselves
 # whether they want them. Turn them on to measure a day in which all do. See `journal/previews.md`.
 Previews = Annotated[bool, typer.Option("--previews", help="Ask for previews of every job's captures.")]
+# The pool shortens the waits at crowded places. It is off since a workload's lines are jobs with captures of their own.
+# Turn it on to play them as orders, as a fleet with `[ground]` would take them. See `journal/shared-tiles.md`.
+Pool = Annotated[
+    bool, typer.Option("--pool", help="Let jobs that crowd a place share tiles. Needs `[ground]`.")
+]
 # TLS encrypts the API and contacts; the gain is in security, and has no figure. It is off since a fleet on one
 # machine talks only over loopback, where every peer proves itself anyway, and it took a small fleet 76.8 s of
 # processor time against 63.9. Turn it on to try what a cluster does, which always has it. Kestrel was not measured
@@ -43,6 +48,7 @@ def run(
     speed: Speed = DEFAULT_SPEED,
     products: Products = None,
     previews: Previews = False,
+    pool: Pool = False,
     tls: Tls = False,
     as_json: AsJson = False,
 ) -> None:
@@ -53,7 +59,7 @@ def run(
     _warn_of_stand_ins(fleet, tell_inputs(fleet).ops)
     _check_products(products, workload)
     with _to_play(workload, previews=previews) as played:
-        scenario = Scenario(fleet, played, faults, out, products, changes)
+        scenario = Scenario(fleet, played, faults, out, products, changes, pool)
         play(lambda on_status: drive(scenario, speed, on_status, tls=tls), as_json=as_json)
     suggest_check(out)
 
@@ -78,6 +84,7 @@ def simulate(
     ] = None,
     products: Products = None,
     previews: Previews = False,
+    pool: Pool = False,
     as_json: AsJson = False,
 ) -> None:
     """Play a workload in a simulator, which runs the real node code on virtual time."""
@@ -89,7 +96,7 @@ def simulate(
     _check_products(products, workload)
     compile_missing(lambda progress: typer.echo(progress, err=True), cores)
     with _to_play(workload, previews=previews) as played:
-        scenario = Scenario(fleet, played, faults, out, products, changes)
+        scenario = Scenario(fleet, played, faults, out, products, changes, pool)
         play(lambda on_status: drive(scenario, seed, on_status, cores, speed), as_json=as_json)
     suggest_check(out)
 

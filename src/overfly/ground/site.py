@@ -46,7 +46,7 @@ from overfly.model.events.index import FAILURES
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.future import spawn
 from overfly.model.identity import JobId
-from overfly.model.jobs.job import PRODUCT, Answer
+from overfly.model.jobs.job import PRODUCT, Answer, Outline
 from overfly.model.jobs.plan import Task
 from overfly.model.messaging.messages import Command, ExecuteOnProducts, Telecommand
 from overfly.model.operations.performance import Comparison
@@ -330,14 +330,17 @@ class ComputingSite(SiteCore, ComputingStation):
         super().__init__(host, fleet, contacts)
         self._taker = Taker(host, self.registry, self.products, fleet.policy.stations.taking_s, self._taken)
         self._sources: dict[str, JobId] = {}
+        self._outlines: dict[str, Outline] = {}
         """Those of the command that is being taken in."""
 
     def obey(self, telecommand: Telecommand) -> None:
         self._sources = telecommand.sources if isinstance(telecommand, ExecuteOnProducts) else {}
+        self._outlines = telecommand.outlines if isinstance(telecommand, ExecuteOnProducts) else {}
         super().obey(telecommand)
 
     def _assign(self, command: Command, tasks: list[Task]) -> None:
-        self._taker.assign(command.job, (task for task in tasks if task.op == PRODUCT), self._sources)
+        takings = (task for task in tasks if task.op == PRODUCT)
+        self._taker.assign(command.job, takings, self._sources, self._outlines)
         super()._assign(command, [task for task in tasks if task.op != PRODUCT])
 
     def _cancel(self, job: str) -> None:

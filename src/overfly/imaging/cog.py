@@ -18,7 +18,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from overfly.imaging.provenance import provenance_of
+from overfly.imaging.provenance import Provenance, TileMaking, provenance_of
 from overfly.imaging.raster import Band, Layers, filled, has_data
 from overfly.imaging.rims import rim_of
 
@@ -43,12 +43,13 @@ def write_cog(
     *,
     sparse: bool = False,
     tags: dict[str, str] | None = None,
+    tile: TileMaking | None = None,
 ) -> bytes:
     """Return `layers` as a Cloud Optimized GeoTIFF. The times of its shots count from `epoch`."""
     side = SPARSE_TILE if sparse else TILE
     levels = [_cut(values, layers.nodata, side, sparse=sparse) for values in _levels(layers)]
     present = [[tile is not None for tile in tiles] for tiles in levels]
-    head = cog_head(layers, lineage, epoch, present, side, tags=tags)
+    head = cog_head(layers, lineage, epoch, present, side, tags=tags, tile=tile)
     return b"".join([head, *(tile.data for tiles in reversed(levels) for tile in tiles if tile is not None)])
 
 
@@ -77,6 +78,7 @@ def cog_head(
     side: int = TILE,
     *,
     tags: dict[str, str] | None = None,
+    tile: TileMaking | None = None,
 ) -> bytes:
     """Return the TIFF header and directories, which come before the pixel data and do not depend on its values.
 
@@ -89,7 +91,7 @@ def cog_head(
     ]
     big = sum(map(sum, sizes)) >= BIG_BYTES
     directories = [_image_fields(layers, *shape, side) for shape in shapes]
-    directories[0] |= _main_fields(layers, lineage, epoch, tags or {})
+    directories[0] |= _main_fields(layers, provenance_of(layers, lineage, tile), epoch, tags or {})
 
     for fields, tiles in zip(directories, sizes, strict=True):
         fields[325] = "I", tiles  # TileByteCounts
@@ -170,11 +172,13 @@ def _image_fields(layers: Layers, height: int, width: int, side: int) -> dict[in
     return fields
 
 
-def _main_fields(layers: Layers, lineage: bytes, epoch: datetime, tags: dict[str, str]) -> dict[int, _Field]:
+def _main_fields(
+    layers: Layers, about: Provenance, epoch: datetime, tags: dict[str, str]
+) -> dict[int, _Field]:
     grid, captured = layers.grid, epoch + timedelta(seconds=min(shot.time_s for shot in layers.shots))
     return {
         254: ("I", [0]),  # NewSubfileType: the image itself
-        270: ("B", msgspec.json.encode(provenance_of(layers, lineage)) + b"\0"),  # ImageDescription
+        270: ("B", msgspec.json.encode(about) + b"\0"),  # ImageDescription
         306: ("B", f"{captured:%Y:%m:%d %H:%M:%S}\0".encode()),  # DateTime
         33550: ("d", [grid.lon_per_column, -grid.lat_per_row, 0]),  # ModelPixelScale
         33922: ("d", [0, 0, 0, grid.lon, grid.lat, 0]),  # ModelTiepoint

@@ -21,7 +21,7 @@ from numpy.typing import NDArray
 
 from overfly.imaging.grid import Bounds, Grid
 from overfly.imaging.making import Making
-from overfly.imaging.products_read import is_product, read_product
+from overfly.imaging.products_read import is_product, making_of_product, read_product
 from overfly.imaging.raster import BANDS, Band, Detections, Layers, Raster, Result, Shot, filled
 from overfly.model import codec
 from overfly.model.jobs.job import CAPTURE
@@ -110,7 +110,7 @@ def is_capture(data: bytes) -> bool:
 def making_of(data: bytes) -> Making | None:
     """Return how an output was made, if its steps can be repeated."""
     if is_product(data):
-        return None
+        return making if (making := making_of_product(data)) and making.is_affordable else None
     header, rest = _read_header(data[4 : _header_end(data)]), data[_body_end(data) :]
     if isinstance(header, _RasterHeader) and not header.lineage:
         making = Making(CAPTURE, 0, (), header.grid)

@@ -26,10 +26,11 @@ from overfly.imaging.cog import write_cog
 from overfly.imaging.encoding import decode, encode, is_capture, lineage_of, making_of
 from overfly.imaging.extent import extent_of
 from overfly.imaging.feature_collection import write_collection
-from overfly.imaging.grid import Grid, grid_over, union
+from overfly.imaging.grid import Grid, grid_over, union, wrap_lon
 from overfly.imaging.making import Making, making_after
 from overfly.imaging.operations import Context, mosaic, orthorectify
 from overfly.imaging.plug_ins import checked, limits_of
+from overfly.imaging.provenance import TileMaking
 from overfly.imaging.raster import (
     BANDS,
     Detections,
@@ -45,9 +46,11 @@ from overfly.imaging.raster import (
 from overfly.imaging.registry import BUILT_IN, find_operation, not_installed
 from overfly.imaging.streamed import StreamedCapture, stream_capture
 from overfly.imaging.terrain import Terrain
+from overfly.imaging.warp import windows
 from overfly.model.errors import InputError, OverflyError, SceneUnreadable
 from overfly.model.fleets.fleet import Fleet, Yield
 from overfly.model.future import Future
+from overfly.model.jobs.job import ORTHORECTIFY
 from overfly.model.messaging.previews import COLOURS, MOST_PIXELS, Picture
 from overfly.model.ports import PlugInCall
 from overfly.processes.limited import LimitedProcess, Limits, Misbehaved
@@ -186,6 +189,9 @@ class Imager:
         if minds_grains and isinstance(result, Raster):
             result = _with_grains_noted(result, results)
         making = making_after(op, context.pixels, makings, len(shots))
+        if product and op == ORTHORECTIFY and isinstance(result, Raster) and _is_whole_tile(shots):
+            tile = TileMaking(making, result.enlarged_from_deg)
+            return self._output(result, lineage_of(op, inputs), product, tile=tile)
         return self._output(result, lineage_of(op, inputs), product, sparse=sparse, making=making)
 
     def _unlit(self, shots: Sequence[Shot]) -> frozenset[Shot]:
@@ -228,6 +234,7 @@ class Imager:
         *,
         sparse: bool = False,
         making: Making | None = None,
+        tile: TileMaking | None = None,
     ) -> bytes:
         if isinstance(result, Detections):
             return write_collection(result, lineage) if product else encode(result, lineage)
@@ -235,17 +242,19 @@ class Imager:
         if isinstance(result, Raster) and product and not result.fits_its_area:
             result = orthorectify([result], Context(result.grid.width * result.grid.height, self._earth))
         is_clipped = (sparse and result.grid.is_north_up) or (
-            product and any(it.outline for it in result.shots)
+            product and any(it.outline or it.wanted for it in result.shots)
         )
         if isinstance(result, Raster):
             result = result.layers if product else replace(result, quality=None)
+        if product and isinstance(result, Layers) and any(it.wanted for it in result.shots):
+            result = _cropped_to_wanted(result)
         if is_clipped:
             result = _clipped(result)
         if not product:
             return encode(result, lineage, sparse=sparse, making=making)
         assert isinstance(result, Layers)
         tags = self._earth.tags(result.grid, max(shot.time_s for shot in result.shots))
-        return write_cog(result, lineage, self._epoch, sparse=sparse, tags=tags)
+        return write_cog(result, lineage, self._epoch, sparse=sparse, tags=tags, tile=tile)
 
 
 def _with_cloud_noted(capture: Raster, earth: Earth) -> Raster:
@@ -344,6 +353,19 @@ def _averaging_of(fleet: Fleet) -> Callable[[Raster, Grid], Words] | None:
 
 def _shots_of(results: Sequence[Result]) -> tuple[Shot, ...]:
     return tuple(dict.fromkeys([shot for result in results for shot in result.shots]))
+
+
+def _is_whole_tile(shots: Sequence[Shot]) -> bool:
+    return len(shots) == 1 and not (shots[0].outline or shots[0].wanted)
+
+
+def _cropped_to_wanted(image: Layers) -> Layers:
+    """Return an image as if only the `wanted` ground of each shot had been captured. No pixel is resampled."""
+    shots = tuple(replace(it, outline=it.wanted or it.outline, wanted=()) for it in image.shots)
+    _, (top, bottom, left, right) = next(windows(image.grid, union([window_of(shot) for shot in shots])))
+    grid = image.grid.window(top, left, bottom - top, right - left)
+    values = image.values[top:bottom, left:right]
+    return replace(image, values=values, grid=replace(grid, lon=wrap_lon(grid.lon)), shots=shots)
 
 
 def _clipped(image: Raster | Layers) -> Raster | Layers:

@@ -1,15 +1,27 @@
-"""Reads a finished product back into what a step takes as an input."""
+"""Reads a finished product back into what a step takes as an input.
+
+A `product` step with an outline yields that outline, and then the product. The outline is carried along in the shots,
+and only the last step cuts to it, since `change` must be able to repeat all steps before it.
+"""
 
 import io
 import math
 
 import numpy as np
+from msgspec.structs import replace
 
+from overfly.imaging.camera import window_of
 from overfly.imaging.feature_collection import START, read_features
 from overfly.imaging.grid import Grid
+from overfly.imaging.making import Making
+from overfly.imaging.provenance import Provenance
 from overfly.imaging.raster import BANDS, NEAR_INFRARED, QUALITY, Band, Detections, Layers, Raster, Result
+from overfly.model import codec
+from overfly.model.errors import OverflyError
+from overfly.model.jobs.job import Outline
 
-_STARTS = b"II*\0\x08\0\0\0", b"II+\0\x08\0\0\0", START
+_OUTLINED = b"outlined"
+_STARTS = b"II*\0\x08\0\0\0", b"II+\0\x08\0\0\0", START, _OUTLINED
 _PIXEL_SCALE, _TIEPOINT = 33550, 33922
 
 
@@ -18,13 +30,48 @@ def is_product(data: bytes) -> bool:
     return data.startswith(_STARTS)
 
 
+def as_taken(product: bytes, outline: Outline) -> bytes:
+    """Return the output of a `product` step."""
+    if not outline:
+        return product
+    rings = codec.encode_bare([[(lon + 0.0, lat + 0.0) for lon, lat in ring] for ring in outline])
+    return b"".join((_OUTLINED, len(rings).to_bytes(4, "little"), rings, product))
+
+
+def _taken(data: bytes) -> tuple[bytes, Outline, Provenance]:
+    from overfly.imaging.product import describe  # loads slowly, and a satellite reads no products
+
+    outline: Outline = ()
+    if data.startswith(_OUTLINED):
+        start = len(_OUTLINED) + 4
+        end = start + int.from_bytes(data[start - 4 : start], "little")
+        outline, data = codec.decode_bare(data[start:end], Outline), data[end:]
+    return data, outline, describe(data)
+
+
+def making_of_product(data: bytes) -> Making | None:
+    """Return how the output of a `product` step was made, if it is a rectified tile."""
+    tile = _taken(data)[2].tile
+    return tile.making if tile else None
+
+
 def read_product(data: bytes) -> Result:
     """Return what was written as this product. The `quality` of a change is left out, as it is between steps."""
-    import tifffile  # loads slowly, and a satellite reads no products
+    product, outline, about = _taken(data)
+    result = _read(product, about)
+    if about.tile and isinstance(result, Raster):
+        shot, grains_deg = replace(about.shots[0], wanted=outline), about.tile.enlarged_from_deg
+        return replace(result, area=window_of(shot), shots=(shot,), enlarged_from_deg=grains_deg)
+    if outline:
+        raise OverflyError(
+            "an earlier release made its input, so it cannot be cut to an outline; order it again"
+        )
+    return result
 
-    from overfly.imaging.product import describe
 
-    about = describe(data)
+def _read(data: bytes, about: Provenance) -> Result:
+    import tifffile
+
     if about.is_detections:
         return Detections(read_features(data), about.shots)
     with tifffile.TiffFile(io.BytesIO(data)) as tiff:

@@ -3,13 +3,21 @@
 import math
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 from overfly.imaging.camera import window_of
 from overfly.imaging.grid import KM_PER_DEG, Bounds, union
+from overfly.imaging.making import Making
 from overfly.imaging.raster import Detections, Layers, Shot
 
 _INFINITIES: dict[float, Literal["inf", "-inf"]] = {math.inf: "inf", -math.inf: "-inf"}
+
+
+class TileMaking(Struct, frozen=True):
+    """What the product of one rectified tile keeps, so that another job's steps can go on as if it were their own."""
+
+    making: Making | None
+    enlarged_from_deg: tuple[float, ...]
 
 
 class Provenance(Struct, frozen=True):
@@ -27,6 +35,7 @@ class Provenance(Struct, frozen=True):
     """None stands for NaN, which JSON lacks, as it does the infinities."""
     scales: tuple[float, ...] = (1, 1, 1, 1)
     offsets: tuple[float, ...] = (0, 0, 0, 0)
+    tile: TileMaking | UnsetType = UNSET
 
     @property
     def is_detections(self) -> bool:
@@ -39,7 +48,7 @@ class Provenance(Struct, frozen=True):
         return 1000 * KM_PER_DEG * max(wide / self.width, tall / self.height)
 
 
-def provenance_of(product: Layers | Detections, lineage: bytes) -> Provenance:
+def provenance_of(product: Layers | Detections, lineage: bytes, tile: TileMaking | None = None) -> Provenance:
     if isinstance(product, Detections):
         area = union([window_of(shot) for shot in product.shots])
         return Provenance(area, 0, 0, (), product.shots, lineage.hex(), "", None, (), ())
@@ -54,4 +63,5 @@ def provenance_of(product: Layers | Detections, lineage: bytes) -> Provenance:
         None if math.isnan(product.nodata) else _INFINITIES.get(product.nodata, product.nodata),
         tuple(band.scale for band in product.bands),
         tuple(band.offset for band in product.bands),
+        tile or UNSET,
     )

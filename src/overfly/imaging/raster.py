@@ -40,6 +40,8 @@ class Shot(Struct, frozen=True, omit_defaults=True):
     """What the mask finds in the capture. It is noted on board if the fleet has `[weather]`, and there is daylight."""
     data_share: float | None = None
     """The share of the ordered ground that `cloud_percent` is of, if the fleet's scenes do not cover all of it."""
+    wanted: Outline = ()
+    """If the capture is another job's, the ground of it that this job may show. In the product it is the `outline`."""
 
 
 class Band(Struct, frozen=True, array_like=True):

@@ -11,12 +11,14 @@ from collections import Counter
 from collections.abc import Coroutine, Iterator, Sequence
 from pathlib import Path
 
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.future import Future, spawn
 from overfly.model.jobs.job import JobRecord
 from overfly.model.jobs.job_format import key_of, product_file, product_type
 from overfly.model.ports import Clock, sleep
 from overfly.model.timeouts import FROZEN_WALL_S
 from overfly.runs.calls import Call, Caller, Transport
+from overfly.runs.pooling import Errands, Pooling
 from overfly.runs.record import Record
 from overfly.runs.summary import nearest_rank
 from overfly.workloads.scenario import Tally
@@ -41,11 +43,17 @@ class Analysts:
         products: Path | None = None,
         *,
         has_object_store: bool = False,
+        pooled_on: Fleet | None = None,
     ) -> None:
-        """If the fleet `has_object_store`, the last round fetches every product again, to show that it is there."""
+        """If the fleet `has_object_store`, the last round fetches every product again, to show that it is there.
+
+        With `pooled_on`, each line is an order that may share tiles on that fleet.
+        """
+        errands = Errands(self._run, self._poll, self._is_closing)
+        self._pooling = pooled_on and Pooling(clock, call, pooled_on, workload, record, seed, errands)
         self._has_object_store = has_object_store
         self._clock = clock
-        self._caller = Caller(clock, call, sites, record, seed)
+        self._caller = Caller(clock, self._pooling or call, sites, record.history, seed)
         self._workload = workload
         self._products = products
         self._asked: dict[str, None] = {}
@@ -131,15 +139,21 @@ class Analysts:
         if submission.cancel_at_s is not None and await self._until(submission.cancel_at_s):
             await self._caller.ask_until_final(f"{client}-cancel", Call("cancel", key), self._is_closing)
 
-    async def _follow(self, client: str, job: JobRecord) -> None:
+    async def _poll(self, caller: Caller, client: str, job: JobRecord) -> JobRecord | None:
+        """Return a job's record once it has ended, or None if the run ends first."""
         site = None
         while not job.ended:
             now_s = self._clock.now()
             if not await self._until(now_s + _poll_gap_s(job.expected_s - now_s)):
-                return
-            site, answer = await self._caller.ask(client, Call("status", job.key), not_at=site)
+                return None
+            site, answer = await caller.ask(client, Call("status", job.key), not_at=site)
             if answer is not None and answer.record is not None:
                 job = answer.record
+        return job
+
+    async def _follow(self, client: str, admitted: JobRecord) -> None:
+        if (job := await self._poll(self._caller, client, admitted)) is None:
+            return
         self._counts[job.status] += 1
         if job.status == "delivered":
             bisect.insort(self._waits_s, (job.ended_s or self._clock.now()) - job.start_s)
@@ -157,12 +171,16 @@ class Analysts:
     async def _ask_for_all(self) -> None:
         # Wait for the calls in flight. A call is logged in the history only when it returns, and one that is left out
         # might still have taken effect.
-        while self._caller.in_flight:
+        while self._caller.in_flight or (self._pooling and self._pooling.caller.in_flight):
             await sleep(self._clock, 0.05 * self._clock.speed)
         self._last_answer_s = self._clock.now()
         keys = iter(self._asked)
         for client in [spawn(self._ask_for(f"last-{i}", keys)) for i in range(LAST_ROUND_CLIENTS)]:
             await client
+        if pooling := self._pooling:
+            for key in pooling.cells_not_seen_to_end():
+                await pooling.caller.ask_until_final("last", Call("status", key), self._ground_timed_out)
+            pooling.finish()
 
     async def _ask_for(self, client: str, keys: Iterator[str]) -> None:
         for key in keys:

@@ -13,7 +13,6 @@ from overfly.model.jobs.job import Answer
 from overfly.model.ports import Clock, sleep
 from overfly.model.timeouts import STUCK_WALL_S
 from overfly.runs.history import HistoryEntry
-from overfly.runs.record import Record
 
 FIRST_BACKOFF_WALL_S = 0.03
 MAX_BACKOFF_WALL_S = 0.8
@@ -36,11 +35,16 @@ Transport = Callable[[str, Call], Future[Answer | None]]
 
 class Caller:
     def __init__(
-        self, clock: Clock, transport: Transport, sites: Sequence[str], record: Record, seed: int
+        self,
+        clock: Clock,
+        transport: Transport,
+        sites: Sequence[str],
+        log: Callable[[HistoryEntry], None],
+        seed: int,
     ) -> None:
         self._clock = clock
         self._transport = transport
-        self._record = record
+        self._log = log
         self._random = random.Random(seed)
         self._avoided_until_s = dict.fromkeys(sites, -1.0)
         self.in_flight = 0
@@ -62,7 +66,7 @@ class Caller:
         if answer is None:
             # A site that did not answer is avoided for a while, since every call to a hung site waits for a timeout.
             self._avoided_until_s[site] = returned_s + STUCK_WALL_S * self._clock.speed
-        self._record.history(_entry(client, call, site, sent_s, returned_s, answer))
+        self._log(_entry(client, call, site, sent_s, returned_s, answer))
         return site, answer
 
     async def ask_until_final(self, client: str, call: Call, give_up: Callable[[], bool]) -> Answer | None:

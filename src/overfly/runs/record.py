@@ -30,7 +30,7 @@ from overfly.runs.summary import EVENTS, Cost, Summary, summarize
 from overfly.workloads.changes import FleetChange, read_changes
 from overfly.workloads.faults import Fault
 from overfly.workloads.lines import read_json_lines, read_plain, write_plain, write_timed
-from overfly.workloads.workload import read_workload
+from overfly.workloads.workload import Submission, read_workload, write_workload
 
 FLEET = "fleet.toml"
 WORKLOAD = "workload.jsonl.gz"
@@ -40,6 +40,9 @@ VERSIONS_FOLDER = "fleets"
 VARIATION = "variation.jsonl"
 """The `vary` line of a run whose record has no fault file."""
 HISTORY = "history.jsonl"
+SUBMITTED = "submitted.jsonl"
+CELL_HISTORY = "cell_history.jsonl"
+"""With `--pool`, the workload of the jobs that ground control ran, and the pool's calls about the cells."""
 CONTACTS = "contacts.csv"
 UNANSWERED = "unanswered.csv"
 """The contacts for which a satellite pointed and its peer did not. They carried nothing, but that satellite paid."""
@@ -102,9 +105,9 @@ class Record:
                 shutil.rmtree(out / name, ignore_errors=True)
             (out / EVENTS_FOLDER).mkdir(parents=True)
             (out / HISTORY).write_bytes(b"")
-            for name in (CONTACTS, UNANSWERED, UNHEARD, SUMMARY, VARIATION, CHANGES):
+            for name in (CONTACTS, UNANSWERED, UNHEARD, SUMMARY, VARIATION, CHANGES, SUBMITTED, CELL_HISTORY):
                 (out / name).unlink(missing_ok=True)
-            for name in (HISTORY, CONTACTS, UNANSWERED, UNHEARD, SUMMARY, VARIATION):
+            for name in (HISTORY, CONTACTS, UNANSWERED, UNHEARD, SUMMARY, VARIATION, SUBMITTED, CELL_HISTORY):
                 (out / f"{name}.gz").unlink(missing_ok=True)
             copy_fleet(inputs / FLEET, out)
             for name in (WORKLOAD, FAULTS):
@@ -135,6 +138,13 @@ class Record:
 
     def history(self, entry: HistoryEntry) -> None:
         self._history.write(msgspec.json.encode(entry) + b"\n")
+
+    def cell_history(self, entry: HistoryEntry) -> None:
+        with (self.folder / CELL_HISTORY).open("ab") as file:
+            file.write(msgspec.json.encode(entry) + b"\n")
+
+    def write_submitted(self, jobs: Iterable[Submission]) -> None:
+        write_workload(self.folder / SUBMITTED, jobs)
 
     def write_contacts(
         self,

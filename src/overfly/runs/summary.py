@@ -21,7 +21,7 @@ from overfly.model.jobs.job_format import parse_job
 from overfly.runs.history import HistoryEntry
 from overfly.workloads.workload import Submission
 
-EVENTS = ("booked", "delivered", "failed", "planned", "previewed")
+EVENTS = ("booked", "delivered", "failed", "planned", "pooled", "previewed")
 """The kinds of event that a summary reads."""
 
 

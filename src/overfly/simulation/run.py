@@ -144,7 +144,7 @@ class Simulation:
         self._seed = seed
         fleet = load_fleet(scenario.fleet_path)
         check_ops(fleet, stand_ins=True)
-        workload = read_workload(scenario.workload_path)
+        workload, pooled_on = read_workload(scenario.workload_path), scenario.pooled_on(fleet)
         variation = read_variation(scenario.faults_path)
         changes = changes_to_play(scenario.changes_path, fleet)
         roster = Almanac(versions := versions_of(changes)).roster(fleet)
@@ -176,6 +176,7 @@ class Simulation:
             seed,
             scenario.products,
             has_object_store=fleet.settings.product_store is not None,
+            pooled_on=pooled_on,
         )
         self._partitions: Partitions | None = None
         self._others_are_empty = True

@@ -4,6 +4,9 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from overfly.model.errors import InputError
+from overfly.model.fleets.fleet import Fleet
+
 
 class Scenario(Struct, frozen=True):
     fleet_path: Path
@@ -13,6 +16,17 @@ class Scenario(Struct, frozen=True):
     products: Path | None = None
     """The folder in which the clients save the products that they download, or None to discard the products."""
     changes_path: Path | None = None
+    pool: bool = False
+    """Whether each line of the workload is an order that may share tiles."""
+
+    def pooled_on(self, fleet: Fleet) -> Fleet | None:
+        """Return the fleet if its orders are to share tiles. Raise `InputError` if they cannot."""
+        if self.pool and not fleet.can_merge:
+            raise InputError(
+                f"{self.fleet_path}: `--pool` merges tiles at stations; give the fleet `[ground]`, a station with "
+                "`processors`, and a `mosaic` in `[op]`"
+            )
+        return fleet if self.pool else None
 
 
 class Tally(Struct, frozen=True):

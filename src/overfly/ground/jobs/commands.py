@@ -18,7 +18,7 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.jobs.actions import Action, SendToSatellite
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.uplink import Awaited, CommandRouter
-from overfly.model.identity import JobId
+from overfly.model.jobs.job import Step
 from overfly.model.jobs.plan import CommandRoute, Plan
 from overfly.model.messaging.messages import (
     Command,
@@ -44,14 +44,14 @@ class Commands:
         """The satellites whose second copies wait, each with the time until which it does, and the first's route."""
         self._needed_s: dict[str, float] = {}
         """When each satellite first needs its command. One that is not listed needs it at once."""
-        self._sources: dict[str, JobId] = {}
+        self._product_steps: dict[str, Step] = {}
 
     def issue(self, live: LiveJob, expires_s: float, *, use_reserved_routes: bool) -> None:
         """Send a command to each satellite whose part of the plan has changed.
 
         That includes one that has lost all its work, since an earlier leader may not have told it.
         """
-        plan, self._sources = live.plan, {step.id: step.source for step in live.job.product_steps}
+        plan, self._product_steps = live.plan, {step.id: step for step in live.job.product_steps}
         working = sorted(
             {task.node for task in plan.tasks} | {transfer.source for transfer in plan.transfers}
         )
@@ -168,12 +168,14 @@ class Commands:
 
     def _execute(self, node: str, *, is_unbooked: bool) -> Execute:
         command = self.latest[node]
-        sources = {it.step: self._sources[it.step] for it in command.outputs if it.step in self._sources}
-        return (
-            ExecuteOnProducts(command, is_unbooked, sources=sources)
-            if sources
-            else Execute(command, is_unbooked)
+        steps = [self._product_steps[it.step] for it in command.outputs if it.step in self._product_steps]
+        if not steps:
+            return Execute(command, is_unbooked)
+        sources, outlines = (
+            {it.id: it.source for it in steps},
+            {it.id: it.outline for it in steps if it.outline},
         )
+        return ExecuteOnProducts(command, is_unbooked, sources=sources, outlines=outlines)
 
 
 def _first_uses_s(plan: Plan) -> dict[str, float]:

@@ -14,11 +14,12 @@ from functools import partial
 from overfly.ground.products.parts import parts_of
 from overfly.ground.products.store import ProductStore
 from overfly.ground.records.registry import Registry
+from overfly.imaging.products_read import as_taken
 from overfly.model.errors import Unavailable
 from overfly.model.events.failures import InputUnreadable
 from overfly.model.future import spawn
 from overfly.model.identity import JobId
-from overfly.model.jobs.job import Delivery
+from overfly.model.jobs.job import Delivery, Outline
 from overfly.model.jobs.plan import Output, Task
 from overfly.model.messaging.messages import ON_TIME_S
 from overfly.model.ports import Host, next_turn, sleep
@@ -40,13 +41,15 @@ class Taker:
         self._tasks: dict[str, dict[Output, Task]] = {}
         """The tasks that each job's command has, and that have yet to be done."""
 
-    def assign(self, job: str, tasks: Iterable[Task], sources: Mapping[str, JobId]) -> None:
-        """Replace a job's tasks. `sources` has the job that each one's step stands for."""
+    def assign(
+        self, job: str, tasks: Iterable[Task], sources: Mapping[str, JobId], outlines: Mapping[str, Outline]
+    ) -> None:
+        """Replace a job's tasks. `sources` and `outlines` have the job and the ground that each step stands for."""
         old, new = self._tasks.pop(job, {}), {task.output: task for task in tasks}
         if new:
             self._tasks[job] = new
         for task in (task for task in new.values() if old.get(task.output) != task):
-            begin = partial(self._begin, task, sources[task.output.step])
+            begin = partial(self._begin, task, sources[task.output.step], outlines.get(task.output.step, ()))
             self._host.at(max(self._host.now(), task.start_s - self._lead_s), begin)
 
     def cancel(self, job: str) -> None:
@@ -55,16 +58,16 @@ class Taker:
     def _is_wanted(self, task: Task) -> bool:
         return self._tasks.get(task.output.job, {}).get(task.output) == task
 
-    def _begin(self, task: Task, source: JobId) -> None:
-        spawn(self._take(task, source))
+    def _begin(self, task: Task, source: JobId, outline: Outline) -> None:
+        spawn(self._take(task, source, outline))
 
-    async def _take(self, task: Task, source: JobId) -> None:
+    async def _take(self, task: Task, source: JobId, outline: Outline) -> None:
         has_told = False
         while self._is_wanted(task):
             if delivery := await self._delivery(source):
                 if (data := await self._read(source.key, delivery)) is not None and self._is_wanted(task):
                     del self._tasks[task.output.job][task.output]
-                    return self._on_taken(task, data, delivery.size_mb)
+                    return self._on_taken(task, as_taken(data, outline), delivery.size_mb)
                 has_told = has_told or await self._blames_store(task, source.key, delivery)
             await sleep(self._host, max(ON_TIME_S, SAMPLE_WALL_S * self._host.speed))
 

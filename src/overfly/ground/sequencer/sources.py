@@ -27,7 +27,7 @@ from overfly.model.calls.principal import Principal
 from overfly.model.errors import InputError
 from overfly.model.jobs.history import JobHistory
 from overfly.model.jobs.job import PRODUCT, Job, JobRecord, Step
-from overfly.model.jobs.job_format import check_outputs, kinds_of
+from overfly.model.jobs.job_format import check_outline, check_outputs, kinds_of, rectified_tile
 from overfly.model.jobs.refusals import BadInput, Refusal
 from overfly.model.jobs.sources import Source, SourcesChanged
 from overfly.model.ports import Entry, SiteHost, sleep
@@ -80,9 +80,11 @@ class Sources:
         records = await self._records(_keys_of(job))
         if refusal := await self._refusal(job, who, records):
             return refusal
-        steps = [await self._resolved(it, records[it.job]) if it.op == PRODUCT else it for it in job.steps]
-        job = replace(job, steps=tuple(steps))
         try:
+            steps = [
+                await self._resolved(it, records[it.job]) if it.op == PRODUCT else it for it in job.steps
+            ]
+            job = replace(job, steps=tuple(steps))
             check_outputs(job, self._state.fleet)
         except InputError as error:
             return Refusal(BadInput(str(error)))
@@ -160,9 +162,11 @@ class Sources:
     async def _resolved(self, step: Step, record: JobRecord) -> Step:
         fleet, saved = self._state.fleet, self._saved.get(record.key)
         job = saved.live.job if saved else None
-        if job is None and fleet.has_plug_ins:
+        if job is None and (fleet.has_plug_ins or step.outline):
             history = await self._registry.history(record.key)
             job = history.job if isinstance(history, JobHistory) and history.job.steps else None
+        if step.outline:
+            _check_outline(step, job)
         kind = kinds_of(job, fleet)[job.product] if job and fleet.has_plug_ins else None
         size_mb = (
             record.delivery.size_mb if record.delivery else saved.live.plan.tasks[-1].size_mb if saved else 0
@@ -232,6 +236,17 @@ class Sources:
             await self._writer.write_in_order({}, (key,))
         for key, record in (await self._records(self._held)).items():
             self._held[key].is_written, self._held[key].record = True, record if record.ended else None
+
+
+def _check_outline(step: Step, source: Job | None) -> None:
+    if source is None or (tile := rectified_tile(source)) is None:
+        raise InputError(
+            f"step {step.id!r}: {step.job!r} does not just capture, mask and rectify one whole tile; remove `outline`"
+        )
+    try:
+        check_outline(step.outline, tile.lat, tile.lon)
+    except ValueError as error:
+        raise InputError(f"step {step.id!r}: {error}") from None
 
 
 def _keys_of(job: Job) -> list[str]:

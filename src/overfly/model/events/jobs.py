@@ -30,6 +30,14 @@ class Refused(JobEvent):
     reason: str
 
 
+class Pooled(JobEvent):
+    """In a run with `--pool`, an order has been admitted as the merging of these shared tiles."""
+
+    cells: Sequence[str]
+    start_s: float | UnsetType = UNSET
+    """The order's start, if it waits until its captures are possible."""
+
+
 class Planned(JobEvent):
     """A planner has searched for a plan."""
 

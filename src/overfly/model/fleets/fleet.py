@@ -523,6 +523,11 @@ class Fleet(Struct, frozen=True, dict=True):
         return max(node.storage_mb for node in nodes if node.processors)
 
     @property
+    def can_merge(self) -> bool:
+        """Whether some station can make a mosaic of other jobs' products."""
+        return self.ground is not None and "mosaic" in self.ops and any(it.processors for it in self.stations)
+
+    @property
     def has_plug_ins(self) -> bool:
         return any(op not in BUILT_IN_OPS for op in self.ops)
 

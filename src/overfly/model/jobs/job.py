@@ -17,6 +17,8 @@ CAPTURE = "capture"
 PRODUCT = "product"
 DOWNLINK = "downlink"
 CLOUD_MASK = "cloud_mask"
+ORTHORECTIFY = "orthorectify"
+MOSAIC = "mosaic"
 
 Status = Literal["accepted", "capturing", "processing", "downlinking", "delivered", "failed", "cancelled"]
 UNDER_WAY: tuple[Status, ...] = ("accepted", "capturing", "processing", "downlinking")
@@ -56,7 +58,10 @@ class Step(Extensible, frozen=True, omit_defaults=True, gc=False):
     max_cloud_percent: float | None = None
     """The most cloud that the mask on board may find in a capture. One with more is taken again."""
     outline: Outline = ()
-    """The part of a capture's tile that is wanted, if not all. `size_mb` is then that of the box around it."""
+    """The part of a capture's tile that is wanted, if not all. `size_mb` is then that of the box around it.
+
+    A `product` step may have one too, if that product is one rectified tile. It is still taken at its whole size.
+    """
     baseline_s: float | None = None
     """The mission time of the past imagery that `change` compares a capture with, if not the default."""
     before_baseline: bool = False

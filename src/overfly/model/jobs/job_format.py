@@ -33,9 +33,11 @@ from overfly.model.jobs.job import (
     CAPTURE,
     CLOUD_MASK,
     DOWNLINK,
+    ORTHORECTIFY,
     PRODUCT,
     IfCloudy,
     Job,
+    Outline,
     PastTime,
     Ring,
     Start,
@@ -140,23 +142,23 @@ class _CaptureJson(Table, frozen=True):
         if self.inputs:
             raise ValueError("a capture takes no `inputs`; remove them")
         if self.outline:
-            self._check_outline()
+            check_outline(self.outline, self.lat, self.lon)
 
-    def _check_outline(self) -> None:
-        lons, lats = zip(*((beside(x, self.lon), y) for ring in self.outline for x, y in ring), strict=True)
-        if len(lats) > MAX_OUTLINE_POSITIONS:
-            raise ValueError(f"`outline` has {len(lats)} positions; simplify it to {MAX_OUTLINE_POSITIONS}")
-        narrowing = max(math.cos(math.radians(self.lat)), 0.05)
-        for values, centre, scale in ((lons, self.lon, narrowing), (lats, self.lat, 1)):
-            if max(max(values) - centre, centre - min(values)) * scale > OUTLINE_REACH_DEG:
-                raise ValueError(
-                    "`outline` reaches beyond the tile, which is 20 km across and centred on `lat` and `lon`; "
-                    "cut it to fit, and give each position as [longitude, latitude]"
-                )
-            if max(values) - min(values) < MIN_OUTLINE_DEG:
-                raise ValueError(
-                    f"`outline` must span at least {MIN_OUTLINE_DEG:.5f} degrees each way; widen it"
-                )
+
+def check_outline(outline: Outline, lat: float, lon: float) -> None:
+    """Raise `ValueError` unless `outline` is a part of the tile with this centre."""
+    lons, lats = zip(*((beside(x, lon), y) for ring in outline for x, y in ring), strict=True)
+    if len(lats) > MAX_OUTLINE_POSITIONS:
+        raise ValueError(f"`outline` has {len(lats)} positions; simplify it to {MAX_OUTLINE_POSITIONS}")
+    narrowing = max(math.cos(math.radians(lat)), 0.05)
+    for values, centre, scale in ((lons, lon, narrowing), (lats, lat, 1)):
+        if max(max(values) - centre, centre - min(values)) * scale > OUTLINE_REACH_DEG:
+            raise ValueError(
+                "`outline` reaches beyond the tile, which is 20 km across and centred on `lat` and `lon`; "
+                "cut it to fit, and give each position as [longitude, latitude]"
+            )
+        if max(values) - min(values) < MIN_OUTLINE_DEG:
+            raise ValueError(f"`outline` must span at least {MIN_OUTLINE_DEG:.5f} degrees each way; widen it")
 
 
 class _ProductJson(Table, frozen=True):
@@ -167,6 +169,11 @@ class _ProductJson(Table, frozen=True):
     """This is `product`."""
     job: _Name
     """The key of a job whose product you may fetch. It may be delivered, or still under way."""
+    outline: Annotated[tuple[Ring, ...], Meta(description=_RINGS)] = ()
+    """The ground that is wanted, if that job only captures, masks and rectifies one whole tile.
+
+    This job's product then shows no other ground of it, and `change` may read it.
+    """
     inputs: Annotated[tuple[object, ...], Meta(description="left out")] = ()
     """It has none."""
 
@@ -202,7 +209,7 @@ def parse_job(raw: object, fleet: Fleet) -> Job:
     for step in job.product_steps:
         _check_product_step(job, step, fleet)
     if job.product_steps:
-        _check_no_change_of_a_product(job)
+        _check_readers_of_products(job, fleet)
     else:
         check_outputs(job, fleet)
     for step in job.steps:
@@ -378,16 +385,32 @@ def _check_product_step(job: Job, step: Step, fleet: Fleet) -> None:
         raise InputError(f"step {step.id!r}: `job` is this job's own key; name the job that makes the input")
 
 
-def _check_no_change_of_a_product(job: Job) -> None:
-    from_products = set[str]()
+def _check_readers_of_products(job: Job, fleet: Fleet) -> None:
+    """Only a product with an `outline` is known to say how it was made, and only a picture can be cut to one."""
+    whole, outlined = set[str](), set[str]()
+    for step in job.product_steps:
+        (outlined if step.outline else whole).add(step.id)
     for step in job.steps:
-        if step.op == PRODUCT or not from_products.isdisjoint(step.inputs):
-            from_products.add(step.id)
-            if step.op == "change":
-                raise InputError(
-                    f"step {step.id!r}: change cannot read another job's product, since it must make its baseline by "
-                    "the same steps as the picture; put the change in the job that captures the place"
-                )
+        for behind in (it for it in (whole, outlined) if not it.isdisjoint(step.inputs)):
+            behind.add(step.id)
+        if step.op == "change" and step.id in whole:
+            raise InputError(
+                f"step {step.id!r}: change cannot read another job's product, since it must make its baseline by "
+                "the same steps as the picture; put the change in the job that captures the place"
+            )
+        if step.id in outlined and step.op in fleet.ops and fleet.ops[step.op].yields == "detections":
+            raise InputError(
+                f"step {step.id!r}: detections cannot be cut to a product's `outline`; remove that"
+            )
+    if (last := job.step[job.product]).op == PRODUCT and last.outline:
+        raise InputError(f"step {last.id!r}: a downlink cuts nothing to an `outline`; put a mosaic before it")
+
+
+def rectified_tile(job: Job) -> Step | None:
+    """Return the capture of a job that only captures, masks and rectifies one whole tile."""
+    is_one = tuple(step.op for step in job.steps) == (CAPTURE, CLOUD_MASK, ORTHORECTIFY, DOWNLINK)
+    is_chain = all(len(step.inputs) == 1 for step in job.steps[1:])
+    return job.steps[0] if is_one and is_chain and not job.steps[0].outline else None
 
 
 def _check_cloud_limit(job: Job, capture: Step, fleet: Fleet) -> None:
@@ -457,8 +480,9 @@ def _check_inputs(job: Job, fleet: Fleet) -> None:
 
 
 def _step_to_json(step: Step) -> dict[str, object]:
+    rings = [[[lon + 0.0, lat + 0.0] for lon, lat in ring] for ring in step.outline]
     if step.op == PRODUCT:
-        return {"id": step.id, "op": step.op, "job": step.job}
+        return {"id": step.id, "op": step.op, "job": step.job, **({"outline": rings} if rings else {})}
     if step.op != CAPTURE:
         return {"id": step.id, "op": step.op, "inputs": list(step.inputs)}
     names = (
@@ -472,7 +496,6 @@ def _step_to_json(step: Step) -> dict[str, object]:
     )
     numbers = {name: float(value) for name in names if (value := getattr(step, name)) is not None}
     window = {"window": [time.isoformat() for time in step.window]} if step.window else {}
-    rings = [[[lon + 0.0, lat + 0.0] for lon, lat in ring] for ring in step.outline]
     given = {
         name: value
         for name, value in (("outline", rings), ("before_baseline", step.before_baseline))

@@ -15,6 +15,7 @@ from overfly.model.codec import Extensible, Message
 from overfly.model.fleets.almanac import FIRST_DIGEST, FleetVersion
 from overfly.model.fleets.contact import StandingLink
 from overfly.model.identity import FIRST_ERA, Era, JobId
+from overfly.model.jobs.job import Outline
 from overfly.model.jobs.plan import Output, Task, Transfer
 from overfly.model.operations.performance import LinkMeasurement, StepMeasurement
 
@@ -122,6 +123,8 @@ class ExecuteOnProducts(Execute, frozen=True, tag=15):
 
     sources: dict[str, JobId] = {}
     """The job whose product each of those steps stands for."""
+    outlines: dict[str, Outline] = {}
+    """The ground that is wanted of it, for those steps that say."""
 
 
 class EndJobs(Message, frozen=True, tag=3):

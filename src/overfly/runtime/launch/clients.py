@@ -21,6 +21,7 @@ from yarl import URL
 from overfly.aio.loop_errors import report_loop_error
 from overfly.model import codec
 from overfly.model.calls.confirming import HEADER, MAX_QUESTIONS, QUESTION, WAITED, confirming
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.fleets.fleet_file import texts_of
 from overfly.model.fleets.new_orbits import NewOrbits
 from overfly.model.future import Future, spawn
@@ -132,7 +133,12 @@ class HttpTransport:
 
 class Clients:
     def __init__(
-        self, deployment: Deployment, workload: Sequence[Submission], record: Record, products: Path | None
+        self,
+        deployment: Deployment,
+        workload: Sequence[Submission],
+        record: Record,
+        products: Path | None,
+        pooled_on: Fleet | None = None,
     ) -> None:
         self.tally = Tally(lines=len(workload))
         self.settled = False
@@ -141,7 +147,7 @@ class Clients:
         self._deployment = deployment
         self._workload = workload
         self._record = record
-        self._products = products
+        self._products, self._pooled_on = products, pooled_on
         self._closing = threading.Event()
         self._abandoned = threading.Event()
 
@@ -182,6 +188,7 @@ class Clients:
                     0,
                     self._products,
                     has_object_store=deployment.fleet.settings.product_store is not None,
+                    pooled_on=self._pooled_on,
                 )
                 analysts.start()
                 operator = Operator(clock, transport.hand_in, sites, self._record.changes())

@@ -65,7 +65,7 @@ class _Run:
         self._on_status, self._aim, self._held = on_status, aim, held
         fleet = load_fleet(scenario.fleet_path)
         workload = read_workload(scenario.workload_path)
-        changes = changes_to_play(scenario.changes_path, fleet)
+        changes, pooled_on = changes_to_play(scenario.changes_path, fleet), scenario.pooled_on(fleet)
         self._versions = versions_of(changes)
         self._roster = Almanac(self._versions).roster(fleet)
         faults = read_faults(scenario.faults_path, self._roster)
@@ -90,7 +90,7 @@ class _Run:
         self._supervisor = Supervisor(deployment, fleet.names, speed, 0.0)
         self._supervisor.will_govern()
         self._injector = Injector(self._supervisor, faults, self._record.events("_injector"))
-        self._clients = Clients(deployment, workload, self._record, scenario.products)
+        self._clients = Clients(deployment, workload, self._record, scenario.products, pooled_on)
         self._note = "starting the fleet"
         self._startup_s = self._end_s = self._speed = 0.0
 

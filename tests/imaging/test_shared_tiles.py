@@ -1,0 +1,81 @@
+"""A product that is merged from cells is what their scenes give when one job merges them, cut to the order."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+import shapely
+
+from overfly.imaging.change_bands import LEAST_MARKED, UNCHANGED
+from overfly.imaging.footprints import ground_of
+from overfly.imaging.imager import Imager
+from overfly.imaging.product import describe
+from overfly.imaging.products_read import as_taken, read_product
+from overfly.imaging.raster import Shot
+from overfly.model.fleets.fleet_file import parse_fleet
+from overfly.orders.areas import Tile
+from overfly.orders.cells import cells_under, shape_of
+from overfly.orders.recipes import Terms, job_over
+from tests.swarm.fleets import text_of
+
+TRIANGLE = (((11.28, 48.14), (11.4, 48.19), (11.24, 48.27)),)
+
+
+def products(tiles: list[Tile], recipe: str, baseline_s: float | None = None) -> tuple[bytes, bytes]:
+    """Return an order's product from cells, and that of one job that captures the same cells."""
+    imager = Imager(parse_fleet(text_of("ground"), Path()))
+    taken, own = [], []
+    for number, (cell, outline) in enumerate(cells_under(shape_of(job_over(tiles, recipe, Terms()))).items()):
+        shot = Shot("s", cell.lat, cell.lon, 1000, 10 * number % 40, 70 * number, baseline_s=baseline_s)
+        masked = imager.compute(
+            "cloud_mask", [imager.capture(shot, 3000, product=False)], 1800, product=False
+        )
+        taken.append(as_taken(imager.compute("orthorectify", [masked], 900, product=True), outline))
+        own.append(imager.compute("orthorectify", [masked], 900, product=False))
+
+    def merged(inputs: list[bytes]) -> bytes:
+        mosaic = imager.compute("mosaic", inputs, 810 * len(inputs), product=recipe == "mosaic")
+        return (
+            mosaic
+            if recipe == "mosaic"
+            else imager.compute("change", [mosaic], 400 * len(inputs), product=True)
+        )
+
+    return merged(taken), merged(own)
+
+
+@pytest.mark.parametrize("recipe", ["mosaic", "change"])
+@pytest.mark.parametrize(
+    "tiles",
+    [
+        [Tile(23.01, 90.02)],
+        [Tile(48.2, 11.3, TRIANGLE)],
+        [Tile(48.2, 11.3), Tile(48.2, 11.57), Tile(48.38, 11.3)],
+        [Tile(-16.6, 179.97), Tile(-16.6, -179.845)],
+    ],
+)
+def test_it_has_the_pixels_of_a_direct_merge_and_none_outside_the_order(
+    tiles: list[Tile], recipe: str
+) -> None:
+    product, whole = products(tiles, recipe)
+    ours, direct = read_product(product), read_product(whole)
+    grid, (rows, columns) = ours.grid, np.indices(ours.has_data.shape)
+    top = round((grid.lat - direct.grid.lat) / grid.lat_per_row)
+    left = round((grid.lon - direct.grid.lon) % 360 / grid.lon_per_column)
+    expected = direct.words[top : top + grid.height, left : left + grid.width]
+    lons = (grid.lon + (columns + 0.5) * grid.lon_per_column + 180) % 360 - 180
+    centres = shapely.points(lons, grid.lat + (rows + 0.5) * grid.lat_per_row)
+    ordered = shapely.union_all([ground_of(tile) for tile in tiles])
+    inside = shapely.contains(ordered, centres)
+    assert (ours.words[inside] == expected[inside]).all()
+    assert ours.has_data[inside].mean() > 0.2
+    half_diagonal_deg = np.hypot(grid.lon_per_column, grid.lat_per_row) / 2
+    assert shapely.dwithin(ordered, centres[ours.has_data], half_diagonal_deg).all()
+    stated = shapely.union_all([ground_of(shot) for shot in describe(product).shots])
+    assert shapely.symmetric_difference(stated, ordered).area < 1e-6 * ordered.area
+
+
+def test_unchanged_ground_shows_no_change() -> None:
+    change = read_product(products([Tile(23.01, 90.02)], "change", baseline_s=1000)[0])
+    assert change.has_data.any()
+    assert (abs(change.pixels[change.has_data][:, 3].astype(int) - UNCHANGED) < LEAST_MARKED).all()

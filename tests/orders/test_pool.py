@@ -1,0 +1,124 @@
+"""The pool's choices, against a ground control that admits whatever it is not told to refuse."""
+
+import math
+from datetime import UTC, datetime
+
+import shapely
+from hypothesis import given
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from overfly.imaging.footprints import ground_of
+from overfly.model.future import spawn
+from overfly.model.jobs.job import Job, Step
+from overfly.model.policy import PoolPolicy
+from overfly.orders.areas import Tile
+from overfly.orders.cells import cells_under, shape_of
+from overfly.orders.pool import Pool
+from overfly.orders.recipes import Terms, job_over
+
+HERE = Tile(23.01, 90.02)
+TERMS = Terms(start="now", min_sun_elevation_deg=None)
+
+
+class Ground:
+    def __init__(self, *, crowd: int = 3, **terms: object) -> None:
+        self.now_s, self.admits, self.orders = 0.0, True, 0
+        self.cells: dict[str, tuple[Job, float]] = {}
+        self.cancelled: list[str] = []
+        policy = PoolPolicy(repeats_ahead=2, repeats_at_once=2)
+        self.pool = Pool(policy, datetime(2027, 1, 4, tzinfo=UTC), "cell-", self)
+        for _ in range(crowd):
+            assert self.order(**terms) == []
+
+    async def submit(self, cell: Job) -> float | None:
+        self.cells[cell.key] = cell, self.now_s + cell.not_before_s
+        return self.cells[cell.key][1] if self.admits else None
+
+    def cancel(self, key: str) -> None:
+        self.cancelled.append(key)
+
+    def order(self, tile: Tile = HERE, **terms: object) -> list[str]:
+        """Return the cells that serve a new order."""
+        self.orders += 1
+        order = job_over([tile], "change", replace(TERMS, **{"key": str(self.orders)} | terms))
+        job = spawn(self.pool.job_for(order, self.now_s, self.now_s)).result()
+        return [step.job for step in job.product_steps]
+
+
+@given(st.floats(-79.5, 79.5), st.floats(-180, 180), st.integers(1, 3), st.booleans())
+def test_cells_cover_just_the_ordered_ground(lat: float, lon: float, count: int, is_outlined: bool) -> None:
+    def wrapped(lon: float) -> float:
+        return (lon + 180) % 360 - 180
+
+    east = 0.18 / math.cos(math.radians(lat))
+    corners = ((-0.08, -0.07), (0.08, -0.02), (0.01, 0.08))
+    tiles = [
+        Tile(lat, wrapped(x), (tuple((wrapped(x + a), lat + b) for a, b in corners),) * is_outlined)
+        for x in (lon + east * column for column in range(count))
+    ]
+    outlines = cells_under(shape_of(job_over(tiles, "mosaic", TERMS)))
+    parts = [ground_of(Step("", "", lat=it.lat, lon=it.lon, outline=ring)) for it, ring in outlines.items()]
+    ordered = shapely.union_all([ground_of(tile) for tile in tiles])
+    assert shapely.symmetric_difference(shapely.union_all(parts), ordered).area < 1e-6 * ordered.area
+    assert len(outlines) <= 2 * (count + 2)
+
+
+def test_orders_that_do_not_overlap_have_their_own_captures() -> None:
+    ground = Ground(crowd=0)
+    assert not any(ground.order(Tile(0.09 + 0.18 * y, 0.09 + 0.18 * x)) for y in range(9) for x in range(9))
+
+
+def test_an_order_that_is_asked_for_again_makes_no_crowd() -> None:
+    Ground(crowd=10, key="the same")
+
+
+def test_a_cell_serves_no_order_that_starts_after_it() -> None:
+    ground = Ground()
+    first = ground.order()
+    ground.now_s = 1500
+    assert ground.order() == first != []
+    assert ground.order() == ground.order() == first
+    ground.now_s = 2800
+    later = ground.order()
+    assert later
+    assert all(ground.cells[key][1] >= 2800 for key in later)
+
+
+def test_a_cell_serves_no_order_on_other_terms_or_of_more_detail() -> None:
+    ground = Ground()
+    cells = set(ground.order())
+    for terms in ({"tile_mb": 3100}, {"tile_mb": 500}, {"max_cloud_percent": 10}, {"baseline_s": 0}):
+        assert cells.isdisjoint(ground.order(**terms))
+
+
+def test_a_routine_crowd_holds_up_no_urgent_order() -> None:
+    ground = Ground()
+    assert ground.order()
+    assert ground.order(priority="urgent") == []
+
+
+def test_urgent_orders_share_urgent_cells() -> None:
+    ground = Ground(priority="urgent")
+    assert ground.order(priority="urgent") == ground.order(priority="urgent") == list(ground.cells)
+    assert {cell.priority for cell, _ in ground.cells.values()} == {"urgent"}
+
+
+def test_an_order_whose_cell_is_refused_has_its_own_captures() -> None:
+    ground = Ground()
+    ground.admits = False
+    assert ground.order() == []
+    refused, ground.admits = set(ground.cells), True
+    assert refused.isdisjoint(cells := ground.order())
+    assert cells
+
+
+def test_a_cell_is_cancelled_with_its_last_order_and_serves_no_other_then() -> None:
+    ground = Ground()
+    cells = ground.order(key="a")
+    ground.order(key="b")
+    ground.pool.release("a")
+    assert ground.cancelled == []
+    ground.pool.release("b")
+    assert ground.cancelled == cells
+    assert set(cells).isdisjoint(ground.order())

@@ -1,0 +1,79 @@
+"""Orders that crowd a place are served from cells, and stay each other's strangers."""
+
+from pathlib import Path
+
+import pytest
+
+from overfly.imaging.camera import tile_bounds
+from overfly.imaging.product import describe
+from overfly.orders.areas import Tile
+from tests.simulation.pooling import HERE, Crowd
+from tests.simulation.reading import Reading, reader
+from tests.swarm.jobs import Json
+from tests.swarm.pooling import order
+
+BESIDE = Tile(HERE.lat + 0.01, HERE.lon - 0.01)
+
+
+def test_overlapping_orders_share_cells_and_each_gets_its_own_ground(tmp_path: Path) -> None:
+    stage = Crowd(tmp_path, order("a", HERE), order("b", BESIDE, recipe="change"), order("far", Tile(10, 30)))
+    stage.keeps_every_promise()
+    assert stage.cells_of("a") == stage.cells_of("b") != []
+    assert stage.cells_of("early-0") == stage.cells_of("far") == []
+    for key, tile in (("a", HERE), ("b", BESIDE)):
+        about = describe(stage.product(key))
+        half_pixel_deg = (about.bounds.east - about.bounds.west) / about.width / 2
+        assert about.bounds.bbox == pytest.approx(
+            tile_bounds(tile.lat, tile.lon).bbox, abs=1.1 * half_pixel_deg
+        )
+
+
+def test_a_cell_outlives_the_order_that_first_asked_for_it(tmp_path: Path) -> None:
+    stage = Crowd(tmp_path, order("a", HERE), order("b", BESIDE), cancels_s={"a": 500})
+    stage.keeps_every_promise()
+    assert (stage.record("a").status, stage.record("b").status) == ("cancelled", "delivered")
+    assert {stage.record(cell).status for cell in stage.cells_of("a")} == {"delivered"}
+
+
+def test_cells_are_cancelled_with_their_last_order(tmp_path: Path) -> None:
+    stage = Crowd(tmp_path, order("a", HERE), order("b", BESIDE), cancels_s={"a": 500, "b": 600})
+    stage.judge()
+    assert {stage.record(cell).status for cell in stage.cells_of("a")} == {"cancelled"}
+    assert all(stage.record(cell).ended_s >= 600 for cell in stage.cells_of("a"))
+
+
+def test_orders_are_delivered_once_each_though_the_leader_is_lost_among_their_cells(tmp_path: Path) -> None:
+    stage = Crowd(tmp_path, order("a", HERE), order("b", BESIDE))
+    stage.until("booked", job="cell-1")
+    stage.strike("reboot", stage.leader(), for_s=900)
+    stage.keeps_every_promise()
+    assert stage.cells_of("a") == stage.cells_of("b") != []
+
+
+def outlined(op: str | None, lon: float = -140, source: str = "west") -> Json:
+    job = reader(source, op=op)
+    job["steps"][0]["outline"] = [[[lon, -20], [lon + 0.05, -20], [lon, -19.95]]]
+    return job
+
+
+@pytest.mark.parametrize(
+    ("job", "code", "reason"),
+    [
+        (outlined("change"), 201, None),
+        (outlined(None), 422, "a downlink cuts nothing to an `outline`"),
+        (outlined("mosaic", lon=-139), 409, "`outline` reaches beyond the tile"),
+        (
+            outlined("mosaic", source="joined") | {"key": "other"},
+            409,
+            "does not just capture, mask and rectify",
+        ),
+    ],
+)
+def test_only_a_part_of_one_rectified_tile_is_an_outline(
+    tmp_path: Path, job: Json, code: int, reason: str | None
+) -> None:
+    stage = Reading(tmp_path, reader("west", "east"))
+    stage.run(400)
+    answer = stage.ask(stage.leader(), "submit", "other", job | {"key": "other"})
+    assert answer.code == code
+    assert reason is None or reason in answer.reason

@@ -1,0 +1,20 @@
+"""The swarm, while orders share tiles."""
+
+import pytest
+
+from tests.swarm.seeds import FIRST_POOLING, FIRST_READING, FIRST_REMOVING, FIRST_SHARDED, GROUND_SEEDS, play
+
+
+@pytest.mark.parametrize(
+    "seeds",
+    [
+        GROUND_SEEDS[:7],
+        [FIRST_REMOVING + seed for seed in GROUND_SEEDS[7:12]],
+        [FIRST_READING + FIRST_SHARDED + seed for seed in GROUND_SEEDS[5_000_000:5_000_004]],
+    ],
+)
+def test_orders_that_share_tiles_keep_every_promise(seeds: range) -> None:
+    results = [play(FIRST_POOLING + seed) for seed in seeds]
+    assert {result.seed: result.problems[:3] for result in results if result.problems} == {}
+    for figure in ("pooled_delivered", "cells_cancelled"):
+        assert sum(result.figures[figure] for result in results) > 0

@@ -17,6 +17,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from overfly.api.monitoring.metrics import Metrics
 from overfly.dtn.rations import Rations
+from overfly.model.events.fleet import IncidentChanged
 from overfly.model.messaging.real_sizes import product_bytes
 from overfly.model.ports import Room
 from overfly.simulation.machine import Machine
@@ -208,7 +209,8 @@ def test_rules_and_panels_use_real_metrics_and_each_alert_says_what_to_do(tmp_pa
     stage = Stage(tmp_path, chain())
     stage.until("booked")
     metrics = Metrics(stage.world.machines[stage.leader()].core, tmp_path)
-    metrics.note("incident", {"is_new": True, "kind": "outage"})
+    metrics.note(*IncidentChanged("id", "outage", ["a"], "open", 0, None, {}, [], 0, [], is_new=True).line())
+    stage.world.machines[stage.leader()].core.sample_use()
     served = {
         s.name for family in text_string_to_metric_families(metrics.text().decode()) for s in family.samples
     }

@@ -29,6 +29,7 @@ from overfly.cli import (
     reports,
     schedules,
     standing,
+    status,
     study,
     tokens,
     trail,
@@ -83,7 +84,7 @@ _LOOKING = "Inspect jobs, runs and contact plans"
 _add(app, demo.demo, first_files.init, fleet.up, fleet.run, fleet.simulate, fleet.check, panel=_RUNNING)
 _add(app, study.study, panel=_RUNNING)
 _add(app, backups.backup, backups.restore, backups.accept_loss, backups.reclaim, panel=_RUNNING)
-_add(app, order.order, jobs.submit, jobs.list_jobs, jobs.status, panel=_ORDERING)
+_add(app, order.order, jobs.submit, jobs.list_jobs, status.status, panel=_ORDERING)
 _add(
     app,
     jobs.wait,

@@ -3,6 +3,8 @@
 import json
 import math
 from collections.abc import Iterator, Mapping, Sequence
+from fnmatch import fnmatchcase
+from functools import cached_property
 from pathlib import Path
 
 import msgspec
@@ -23,14 +25,25 @@ from overfly.model.fleets.new_orbits import FleetVersions, NewOrbits
 from overfly.model.inputs.decoding import read_text
 from overfly.model.operations.cloud_forecast import ForecastStatus
 from overfly.model.operations.incident import Incidents
+from overfly.model.operations.logbook import Extract
 from overfly.model.operations.outage import PlannedOutage, PlannedOutages
 from overfly.model.operations.pause import AdmissionStatus
 from overfly.model.operations.performance import Comparison
+from overfly.model.operations.status import FleetStatus
 
 _WHOLE_TRAIL = TrailQuery(limit=MAX_PER_PAGE)
 
 
+class _Caller(msgspec.Struct):
+    role: str
+
+
 class OperatorCalls(JobCalls):
+    @cached_property
+    def sees_all(self) -> bool:
+        """Whether the token is an operator's or an observer's."""
+        return self._ask(_Caller, "GET", "/v1/fleet").role != "analyst"
+
     def add_token(self, holder: Principal) -> str:
         """Make a token and return it. Only an operator may manage tokens."""
         return str(self._change("POST", "/v1/tokens", body=msgspec.json.encode(holder)).json()["token"])
@@ -71,6 +84,15 @@ class OperatorCalls(JobCalls):
     def incidents(self, *, node: str | None = None, job: str | None = None, limit: int = 50) -> Incidents:
         """Return the latest incidents, or those about `node` or that set back `job`. An analyst may not."""
         return self._ask(Incidents, "GET", f"/v1/incidents?{query_string(node=node, job=job, limit=limit)}")
+
+    def fleet_status(self) -> FleetStatus:
+        """Return the hosts, the sites' readiness, the refusals and the use of resources. An analyst may not."""
+        return self._ask(FleetStatus, "GET", "/v1/fleet/status")
+
+    def logbook(self, span_s: float, until_s: float | None = None, *, outages: bool = False) -> Extract:
+        """Return the refusals and the use of resources in a span, which by default ends now. An analyst may not."""
+        query = query_string(span_s=span_s, until_s=until_s, outages="true" if outages else None)
+        return self._ask(Extract, "GET", f"/v1/fleet/logbook?{query}")
 
     def performance(self) -> list[Comparison]:
         """Return the declared and the observed figures of each op and kind of link. An analyst may not."""
@@ -144,15 +166,20 @@ class OperatorCalls(JobCalls):
         return self._ask(PlannedOutages, "GET", "/v1/outages")
 
     def add_outage(self, outage: PlannedOutage) -> None:
+        """Announce an outage. Its `node` may be a host, or a pattern such as `a-0*`."""
         self._change("POST", "/v1/outages", body=msgspec.json.encode(outage))
 
     def remove_outage(self, node: str, from_s: float | None = None) -> None:
-        """Call off the node's outage that starts at `from_s`, or all its outages."""
+        """Call off the outage of a node, a host or a pattern that starts at `from_s`, or all its outages."""
         if from_s is not None and not math.isfinite(from_s):
             raise InputError(f"from_s: no outage starts at {from_s}; give its start, or none to call off all")
 
         def is_in(planned: PlannedOutages) -> bool:
-            return any(it.node == node and from_s in (None, it.from_s) for it in planned.outages)
+            out = {it.node for it in planned.outages if from_s in (None, it.from_s)}
+            if not out or any(fnmatchcase(name, node) for name in out):
+                return bool(out)
+            hosts = (host for host in self.fleet_status().hosts if host.name == node.removeprefix("host:"))
+            return any(out.intersection(host.nodes) for host in hosts)
 
         self._delete("/v1/outages", f"?{query_string(node=node, from_s=from_s)}", PlannedOutages, is_in)
 

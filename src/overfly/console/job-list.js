@@ -14,15 +14,31 @@ const FILTERS = {
   "Failed": (job) => job.status === "failed",
 };
 
+/** A failed job counts as the slowest, and a cancelled one has no latency. */
+function slowestFirst(jobs) {
+  const nowS = clock.now();
+  const rank = (job) => (job.status === "cancelled" ? -1 : Math.min(latencyOf(job, nowS), Number.MAX_VALUE));
+  return jobs.sort((a, b) => rank(b) - rank(a));
+}
+
 export class JobList {
   #jobs;
   #shown = [];
   #targetS = 0;
   #filter = "All";
+  #order = "start";
 
   constructor(jobs) {
     this.#jobs = jobs;
     $("#filters").append(...Object.keys(FILTERS).map((name) => html("button", { onclick: () => this.#choose(name) })));
+    const headings = [...document.querySelectorAll("[data-order]")];
+    for (const heading of headings) {
+      heading.onclick = () => {
+        this.#order = heading.dataset.order;
+        for (const other of headings) other.setAttribute("aria-pressed", other === heading);
+        this.#choose(this.#filter);
+      };
+    }
     $("#list").onscroll = () => this.#drawRows();
     $("#list").onkeydown = ({ key }) => key === "Tab" && this.#drawRows();
     $("#search").oninput = () => this.#choose(this.#filter);
@@ -34,7 +50,7 @@ export class JobList {
     const found = sought ? all.filter((job) => job.key.toLowerCase().includes(sought)) : all;
     Object.entries(FILTERS).forEach(([name, admits], i) => {
       const [admitted, button] = [found.filter((job) => admits(job, targetS, this.#jobs)), $("#filters").children[i]];
-      if (name === this.#filter) this.#shown = admitted;
+      if (name === this.#filter) this.#shown = this.#order === "latency" ? slowestFirst(admitted) : admitted;
       const words = source.state === "unknown" ? name : `${name} ${count(admitted.length)}`;
       if (button.textContent !== words) button.textContent = words;
       button.setAttribute("aria-pressed", name === this.#filter);

@@ -9,6 +9,8 @@ from overfly.contacts.plan import ContactPlan
 from overfly.ground.computing import ComputingStation
 from overfly.ground.election import Election
 from overfly.ground.leader import Leader
+from overfly.ground.monitoring.hosts import HostWatch
+from overfly.ground.monitoring.logbook import Logbook
 from overfly.ground.network import messages as msg
 from overfly.ground.network.calls import UNSURE
 from overfly.ground.previews.keeper import PreviewKeeper
@@ -36,6 +38,7 @@ from overfly.ground.service.expiry import ExpiryService
 from overfly.ground.service.jobs import JobService
 from overfly.ground.service.operators import OperatorService
 from overfly.ground.service.previews import PreviewService
+from overfly.ground.service.status import StatusService
 from overfly.ground.shard.shard import Shard
 from overfly.ground.site_parts import SiteParts
 from overfly.ground.station import StationCore
@@ -51,6 +54,10 @@ from overfly.model.jobs.plan import Task
 from overfly.model.messaging.messages import Command, ExecuteOnProducts, Telecommand
 from overfly.model.operations.performance import Comparison
 from overfly.model.ports import ShardHost, SiteHost, StationHost
+from overfly.resources.utilization import use_of
+
+_FOR_PREVIEWS = msg.KeepPreview, msg.ListPreviews, msg.FetchPreview
+_FOR_STATUS = msg.AskSite, msg.AskLogbook
 
 
 class SiteCore(StationCore):
@@ -86,7 +93,25 @@ class SiteCore(StationCore):
         self.previews = PreviewService(
             host.name, self.membership, self.calls, self.service, self.preview_keeper
         )
-        self.operators = OperatorService(host, fleet, self.calls, _full_disks=self.full_disks)
+        self.hosts, self.logbook = HostWatch(host, fleet, self.membership), Logbook()
+        self.operators = OperatorService(
+            host,
+            fleet,
+            self.calls,
+            _full_disks=self.full_disks,
+            _hosts=self.hosts.nodes,
+            _silences=self.hosts.silences,
+        )
+        self.status = StatusService(
+            host,
+            fleet,
+            self.membership,
+            self.calls,
+            self.hosts,
+            self.logbook,
+            self.why_not_ready,
+            lambda: tuple(self.leader.state.down()) if self.leader else None,
+        )
         checked = CheckedSegments(host.disk, fleet, self.archive)
         self.scrubber = Scrubber(
             host, self.membership, self.products, self.registry, checked, self._raise_alarm
@@ -150,6 +175,14 @@ class SiteCore(StationCore):
     @property
     def vitals(self) -> Vitals:
         return self.leader.sequencer.vitals() if self.leader else Vitals()
+
+    def sample_use(self) -> None:
+        """Note in the logbook how much of each kind of resource is reserved just now, if this site leads."""
+        if self.leader:
+            state, ledger = self.leader.state, self.leader.sequencer.committer.ledger
+            self.logbook.note_use(
+                state.now_s, use_of(state.fleet, state.contacts, ledger, state.now_s, state.down())
+            )
 
     @property
     def open_jobs(self) -> int | None:
@@ -230,8 +263,10 @@ class SiteCore(StationCore):
             spawn(self._replicate_segments(message))
         elif isinstance(message, msg.AskRemoved):
             spawn(self._tell_removed(message))
-        elif isinstance(message, msg.KeepPreview | msg.ListPreviews | msg.FetchPreview):
+        elif isinstance(message, _FOR_PREVIEWS):
             self.preview_keeper.handle(message)
+        elif isinstance(message, _FOR_STATUS):
+            spawn(self.status.answer(message))
         else:
             self._to_leader(message)
 

@@ -4,8 +4,12 @@ A history has no detours, and does not say when a command arrived. So the routes
 command's uplink counts as waiting for an access window.
 """
 
+from collections.abc import Sequence
+
 from overfly.model.jobs.history import Cause, JobHistory, Revision
 from overfly.model.jobs.time_spent import span_s, time_spent_s, unused_steps
+from overfly.model.operations.incident import Incident
+from overfly.reports.costs import costliest
 from overfly.reports.explanation import Execution, Explanation, Route, Setback, merged
 
 _CAUSES: dict[Cause, str] = {
@@ -18,7 +22,8 @@ _CAUSES: dict[Cause, str] = {
 }
 
 
-def explain_history(history: JobHistory) -> Explanation:
+def explain_history(history: JobHistory, incidents: Sequence[Incident] = ()) -> Explanation:
+    """`incidents` are those that have set the job back."""
     record = history.record
     delivered = record.status == "delivered"
     unused = unused_steps(history)
@@ -62,6 +67,7 @@ def explain_history(history: JobHistory) -> Explanation:
         setbacks=tuple(_setback(c, record.start_s) for c in history.revisions if c.cause != "admitted"),
         first_attempt=history.revisions[0].revision if history.revisions else 1,
         removed=record.removed,
+        costliest=costliest(history.revisions, incidents),
     )
 
 

@@ -95,6 +95,9 @@ class Folders(Struct, frozen=True):
         """Return the folder of a site's index of products, which is built again if it is lost."""
         return self.work / "catalogues" / site
 
+    def logbook(self, site: str) -> Path:
+        return self.work / "logbooks" / site
+
     def log(self, name: str) -> Path:
         return self.logs / f"{name}.log"
 
@@ -178,6 +181,10 @@ class Deployment(Struct, frozen=True):
     """In a cluster, where the cluster file has the nodes that join."""
     fleet_file: FileDescription | None = None
     """As in `SiteHost`."""
+    host_of: Mapping[str, str] | None = None
+    """In a cluster, the host of each name in a certificate: of each node, and of each host that only plans."""
+    boot_s: float = 0
+    """In a cluster, the mission time at which this host has started."""
 
     def __post_init__(self) -> None:
         for node, host in () if self.tls else self.layout.hosts.items():

@@ -38,7 +38,7 @@ def test_an_event_that_cannot_be_written_ends_the_node(
     host: ports.ProcessHost, capsys: pytest.CaptureFixture[str]
 ) -> None:
     with pytest.raises(SystemExit, match=str(os.EX_IOERR)):
-        host.log(Refused("a", "routine", "no room"))
+        host.log(Refused("a", "routine", "no room", "storage"))
     assert capsys.readouterr().err == f"north restarts, since its disk fails: {FULL}.\n"
 
 

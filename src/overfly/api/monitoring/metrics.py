@@ -18,6 +18,8 @@ from prometheus_client.registry import Collector
 
 from overfly.ground.products.scrubber import RepairProgress
 from overfly.ground.site import SiteCore
+from overfly.model.operations.logbook import SeenOutage
+from overfly.model.operations.status import USE_SPAN_S
 from overfly.model.timeouts import SAMPLE_WALL_S
 
 _LATENCIES_S = [60 * minutes for minutes in (10, 20, 30, 40, 50, 60, 75, 90, 110, 140, 180, 240, 360, 720)]
@@ -100,6 +102,31 @@ class _Vitals(Collector):
         return (GaugeMetricFamily(f"overfly_{name}", words, value) for name, words, value in gauges)
 
 
+class _Use(Collector):
+    """The use of each kind of resource in the last hour, as far as this site has led in it."""
+
+    def __init__(self, site: SiteCore) -> None:
+        self._site = site
+
+    def collect(self) -> Iterator[GaugeMetricFamily]:
+        now_s = self._site.host.now()
+        hour = self._site.logbook.extract(now_s - USE_SPAN_S, now_s)
+        use = hour.use if self._site.leads else {}
+        for name, words, values in (
+            ("use", "The share that was reserved in the last hour.", [it.mean for it in use.values()]),
+            ("use_busiest", "The same for the busiest tenth.", [it.busiest for it in use.values()]),
+            (
+                "binds",
+                "1 for the most used kind whose busiest tenth is full.",
+                [it == hour.binds for it in use],
+            ),
+        ):
+            gauge = GaugeMetricFamily(f"overfly_resource_{name}", words, labels=["kind"])
+            for kind, value in zip(use, values, strict=True):
+                gauge.add_metric([kind], value)
+            yield gauge
+
+
 class _ShardsCpu(Collector):
     def __init__(self, cpu_s: Callable[[], float]) -> None:
         self._cpu_s = cpu_s
@@ -114,14 +141,16 @@ class Metrics:
     """The metrics of the control site `site`, whose data is in `folder`."""
 
     def __init__(self, site: SiteCore, folder: Path, shards_cpu_s: Callable[[], float] = float) -> None:
-        self._registry = CollectorRegistry()
+        self._site, self._registry = site, CollectorRegistry()
         ProcessCollector(registry=self._registry)
         self._registry.register(_Figures(site))
         self._registry.register(_Vitals(site, folder))
+        self._registry.register(_Use(site))
         self._registry.register(_ShardsCpu(shards_cpu_s))
         own: dict[str, Any] = {"namespace": "overfly", "registry": self._registry}
         self._admitted = Counter("admissions", "Jobs admitted.", ["priority"], **own)
         self._refused = Counter("refusals", "Submissions refused for want of a plan.", ["priority"], **own)
+        self._causes = Counter("refusal_causes", "The same refusals, by their cause.", ["cause"], **own)
         self._ended = Counter("jobs_ended", "Jobs that have ended.", ["status"], **own)
         self._repairs = Counter("repairs", "Plans changed after admission, other than by a move.", **own)
         self._moves = Counter("moves", "Plans changed in an exchange of slots.", **own)
@@ -184,6 +213,11 @@ class Metrics:
                 "The satellites and stations of the fleet.",
                 lambda: len(site.fleet.names) - len(site.fleet.retired),
             ),
+            (
+                "hosts_silent",
+                "Hosts from which the leader hears nothing.",
+                lambda: sum(it.until_s is None for it in site.hosts.silences()) if site.leads else 0,
+            ),
             ("nodes_down", "Nodes that the leader takes to be down.", lambda: site.nodes_down),
         ):
             Gauge(name, words, **own).set_function(read)
@@ -199,6 +233,8 @@ class Metrics:
                 self._admitted.labels(fields["priority"]).inc()
             case "refused":
                 self._refused.labels(fields["priority"]).inc()
+                self._causes.labels(fields["cause"]).inc()
+                self._site.logbook.note_refusal(self._site.host.now(), fields["cause"], fields["reason"])
             case "delivered":
                 self._ended.labels(event).inc()
                 self._latencies.labels(fields["priority"]).observe(fields["wait_s"])
@@ -210,12 +246,21 @@ class Metrics:
                 (self._moves if fields["cause"] == "moved" else self._repairs).inc()
             case "failure":
                 self._failures.labels(fields["kind"]).inc()
-            case "incident" if fields["is_new"]:
-                self._incidents.labels(fields["kind"]).inc()
+            case "incident":
+                self._note_incident(fields)
             case "elected":
                 self._elections.inc()
             case "shard_lost":
                 self._shards_lost.inc()
+
+    def _note_incident(self, fields: Mapping[str, Any]) -> None:
+        if fields["is_new"]:
+            self._incidents.labels(fields["kind"]).inc()
+        if fields["kind"] == "outage":
+            times = fields["since_s"], fields["until_s"], self._site.host.now()
+            self._site.logbook.note_outage(
+                SeenOutage(fields["id"], fields["about"][0], fields["state"], *times)
+            )
 
     async def watch_lag(self) -> None:
         while True:

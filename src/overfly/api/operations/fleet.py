@@ -69,6 +69,7 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
         here = {
             "site": host.name,
             "role": holder_of(request).role,
+            "signed_in": holder_of(request).signature,
             "clock": clock() if knows_the_time else None,
             "interval_s": INTERVAL_S,
             "is_led": site.serving,

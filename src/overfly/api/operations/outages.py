@@ -29,7 +29,7 @@ def outage_routes(service: OperatorService) -> APIRouter:
 
     @routes.post("", status_code=201)
     async def add_outage(request: Request) -> Response:
-        """Announce an outage. It replaces any outage with the same node and start, so the call is safe to repeat."""
+        """Announce an outage of a node, a host or a pattern. A repeat replaces one with the same start."""
         try:
             outage = msgspec.convert(await json_body(request), PlannedOutage)
         except msgspec.ValidationError as error:
@@ -44,7 +44,7 @@ def outage_routes(service: OperatorService) -> APIRouter:
     async def remove_outage(
         request: Request, node: str, from_s: Annotated[float | None, Query(allow_inf_nan=False)] = None
     ) -> Response:
-        """Call off the node's outage that starts at `from_s`, or all of them."""
+        """Call off the outage of a node, a host or a pattern that starts at `from_s`, or all of them."""
         refuse_other_parameters(request, ("node", "from_s"))
         precondition = precondition_of(request, routes.prefix)
         answer = await awaited(

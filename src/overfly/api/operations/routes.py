@@ -15,6 +15,7 @@ from overfly.api.operations.loss import loss_routes
 from overfly.api.operations.orbits import orbit_routes
 from overfly.api.operations.outages import outage_routes
 from overfly.api.operations.schedules import schedule_routes
+from overfly.api.operations.status import status_routes
 from overfly.api.products.expiry import expiry_routes
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.site import SiteCore
@@ -24,6 +25,7 @@ def operator_routes(site: SiteCore, contacts: ContactPlan, metrics: Metrics) -> 
     fleet, outages = fleet_routes(site, contacts), outage_routes(site.operators)
     return [
         fleet,
+        status_routes(site),
         outages,
         orbit_routes(site.operators, contacts, site.host.fleet_file),
         schedule_routes(site.operators),

@@ -18,9 +18,11 @@ from typing import NamedTuple
 from msgspec.structs import asdict
 
 from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.host_incidents import explains, host_incident, is_an_incident
 from overfly.model.events.fleet import IncidentChanged
 from overfly.model.messaging.messages import MissedContact
 from overfly.model.operations.incident import Failure, Incident, Incidents, State
+from overfly.model.operations.status import HostSilence
 from overfly.model.ports import Host
 
 KEPT = 1000
@@ -34,6 +36,7 @@ MAX_DOUBT_S = 3 * 3600
 """How long a missed contact waits to become an incident while one of its ends has not been heard from since."""
 
 OUTAGE, LOST_CONTACT, UNEXPLAINED = "outage", "lost_contact", "unexplained"
+_SIGNS_OF_A_HOST = OUTAGE, LOST_CONTACT, UNEXPLAINED
 _MISSED = "missed_contact"
 _OWN_CAUSE = frozenset({"plug_in_failed", "orbit_changed", "pass_denied"})
 """The setbacks that are no sign of any other fault."""
@@ -111,6 +114,10 @@ class _Case:
         )
 
 
+def _order(incident: _Case | Incident) -> tuple[bool, float]:
+    return incident.state != "open", -incident.since_s
+
+
 class IncidentLog:
     """The incidents of one leader's term."""
 
@@ -128,12 +135,33 @@ class IncidentLog:
         """When the nodes of a new cluster first started, which is no restart."""
         self.damage_reports = 0
 
-    def listed(self, limit: int, node: str | None = None, job: str | None = None) -> Incidents:
-        """Return up to `limit` incidents, or only those that are about `node` and that set back `job`."""
+    def listed(
+        self,
+        limit: int,
+        node: str | None = None,
+        job: str | None = None,
+        silences: Iterable[HostSilence] = (),
+    ) -> Incidents:
+        """Return up to `limit` incidents, or only those that are about `node` and that set back `job`.
+
+        What a host's silence explains is listed as one incident.
+        """
+        now_s, since_s, folded, of_hosts = self._host.now(), self._state.term.since_s, set[_Case](), []
+        for silence in silences:
+            about_it = dict.fromkeys(case for own in silence.nodes for case in self._of.get(own, ()))
+            parts = [
+                case
+                for case in about_it
+                if case.kind in _SIGNS_OF_A_HOST and case not in folded and explains(silence, case, now_s)
+            ]
+            if is_an_incident(silence, [case for case in parts if case.kind == OUTAGE]):
+                folded.update(parts)
+                if node in (None, *silence.nodes) and (job is None or any(job in it.jobs for it in parts)):
+                    of_hosts.append(host_incident(silence, parts, now_s, JOBS_LISTED))
         cases = self._cases if node is None else self._of.get(node, ())
-        wanted = (case for case in cases if job is None or job in case.jobs)
-        first = sorted(wanted, key=lambda case: (case.state != "open", -case.since_s))[:limit]
-        return Incidents(self._host.now(), self._state.term.since_s, tuple(case.incident() for case in first))
+        wanted = (case for case in cases if case not in folded and (job is None or job in case.jobs))
+        first = [case.incident() for case in sorted(wanted, key=_order)[:limit]]
+        return Incidents(now_s, since_s, tuple(sorted((*of_hosts, *first), key=_order)[:limit]))
 
     # What opens an incident
 
@@ -245,6 +273,7 @@ class IncidentLog:
         self._taken = Counter(sign.failure.witness for sign in self._unexplained)
         for case in self._unlogged:
             fields = asdict(case.incident())
+            del fields["host"]
             fields["jobs"] = list(case.jobs)[case.logged_jobs :]
             self._host.log(IncidentChanged(**fields, is_new=case.is_new))
             case.logged_jobs, case.is_new = len(case.jobs), False

@@ -29,6 +29,7 @@ from overfly.model.messaging.previews import Preview
 from overfly.model.operations.cloud_forecast import CloudForecast
 from overfly.model.operations.denial import Denial
 from overfly.model.operations.outage import PlannedOutage
+from overfly.model.operations.status import HostSilence
 from overfly.model.ports import Seat
 from overfly.model.timeouts import CALL_WALL_S
 
@@ -510,6 +511,19 @@ class AskIncidents(Request, frozen=True):
     limit: int
     node: str | None
     job: str | None
+    silences: tuple[HostSilence, ...] = ()
+
+
+class AskSite(Request, frozen=True):
+    """Asks a control site for its `SiteWord`, which comes in the reply's `body`."""
+
+
+class AskLogbook(Request, frozen=True):
+    """Asks a control site for an `Extract` of its logbook, which comes in the reply's `body`."""
+
+    since_s: float
+    until_s: float
+    with_outages: bool
 
 
 class AskSchedules(Request, frozen=True):
@@ -541,6 +555,8 @@ class Announce(Request, frozen=True):
     by: str
     precondition: Precondition = None
     ticket: Ticket | None = None
+    nodes: tuple[str, ...] = ()
+    """If the outage names a host or a pattern, the nodes for which that stands."""
 
 
 class Withdraw(Request, frozen=True):
@@ -549,6 +565,8 @@ class Withdraw(Request, frozen=True):
     by: str
     precondition: Precondition = None
     ticket: Ticket | None = None
+    nodes: tuple[str, ...] = ()
+    """As in `Announce`."""
 
 
 class SetPause(Request, frozen=True):
@@ -646,6 +664,8 @@ Message = (
     | ProductLost
     | AskRuns
     | AskBudgets
+    | AskSite
+    | AskLogbook
     | AskRemoved
     | FetchSegment
     | ReplicateSegments

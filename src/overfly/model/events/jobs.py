@@ -28,6 +28,8 @@ class Refused(JobEvent):
     level = "warning"
     priority: str
     reason: str
+    cause: str
+    """The kind of reason in a word, such as `cameras`, `fair_share` or `paused`."""
 
 
 class Pooled(JobEvent):

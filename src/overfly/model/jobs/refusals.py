@@ -4,6 +4,7 @@ A refusal has one *cause*, with its figures. On its way to the client it may gat
 limits what the cause claims: that a search was cut short, say, or that some nodes were left out of it.
 """
 
+import re
 from datetime import datetime
 from enum import StrEnum, auto
 from typing import assert_never
@@ -285,6 +286,16 @@ class Refusal(Extensible, frozen=True):
         )
         is_for_others = self.cause in _SHARED and not is_idle
         return self.retry_after_s is not None or self.cause in _PASSING or is_for_now or is_for_others
+
+    @property
+    def kind(self) -> str:
+        """The cause in a word, by which refusals are counted."""
+        cause = self.cause
+        return (
+            cause.value
+            if isinstance(cause, Obstacle)
+            else re.sub(r"\B([A-Z])", r"_\1", type(cause).__name__).lower()
+        )
 
     @property
     def reason(self) -> str:

@@ -9,6 +9,8 @@ from overfly.model.codec import Extensible
 MAX_LISTED = 500
 """The most incidents in one answer."""
 
+HOST_OUTAGE = "host_outage"
+
 State = Literal["open", "over", "restarted", "withdrawn"]
 """An outage is `open` while its node is down. It ends as `restarted` if the node has started anew, and else as `over`.
 
@@ -34,7 +36,7 @@ class Incident(Struct, frozen=True):
 
     id: str
     kind: str
-    """`outage` of a node, `lost_contact` between two, an `unexplained` setback, or an alarm such as `damaged`."""
+    """`outage` of a node, `host_outage`, `lost_contact`, an `unexplained` setback, or an alarm such as `damaged`."""
     about: tuple[str, ...]
     state: State
     since_s: float
@@ -47,6 +49,8 @@ class Incident(Struct, frozen=True):
     job_count: int
     jobs: tuple[str, ...]
     """The keys of the first jobs that it set back, of `job_count` in all."""
+    host: str = ""
+    """The host of a `host_outage`. That is about all of its nodes, and stands for their outages."""
 
 
 class Incidents(Struct, frozen=True):

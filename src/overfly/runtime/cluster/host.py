@@ -136,6 +136,7 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
             _deploy(bundle, folders, names),
             variation=read_variation(options.faults_path),
             fleet_file=file,
+            boot_s=start_s,
         )
         for name in names:
             maker_keys(deployment, name)  # Otherwise its node would fail at every start.
@@ -248,7 +249,11 @@ def _deploy(bundle: HostBundle, folders: Folders, names: Sequence[str]) -> Deplo
     if not names and bundle.host.name in bundle.cluster.planners:
         name = planning_name(bundle.host.name)
         deployment = replace(deployment, planner_workers=usable_cores(), planning_name=name)
-    deployment = replace(deployment, restored_s=bundle.owner.restored_s)
+    host_of = {
+        node: host.name for host in (*bundle.cluster.hosts, *bundle.cluster.joined) for node in host.nodes
+    }
+    host_of |= {planning_name(name): name for name in bundle.cluster.planners}
+    deployment = replace(deployment, restored_s=bundle.owner.restored_s, host_of=host_of)
     return replace(deployment, is_in_cluster=several, owner=bundle.owner, fleet_id=bundle.id, has_desks=True)
 
 

@@ -307,7 +307,8 @@ class SiteProcessHost(StationProcessHost):
         self.sealing_key = sealing_key(deployment.secret)
         self.publisher = NoticePublisher(self, contacts)
         self.fleet_file = deployment.fleet_file
-        self.network.on_contacts = Depot(Stock(contacts)).serve
+        self.depot = Depot(Stock(contacts))
+        self.network.on_contacts = self.depot.serve
         self.objects: ObjectStore | None = None
         if (store := deployment.fleet.settings.product_store) is not None:
             # Its threads do not survive a fork.

@@ -48,6 +48,7 @@ from overfly.runtime.layout import Deployment
 from overfly.runtime.migrations.folders import upgrade_files
 from overfly.runtime.node.disk_errors import DISK_ERROR, ending_for_disk_errors
 from overfly.runtime.node.lending import Lender, RemotePlanners, sites_apart
+from overfly.runtime.node.logbook_files import keep_logbook, read_pages
 from overfly.runtime.node.planners import PlannerPool, start_fork_server
 from overfly.runtime.node.ports import (
     ProcessHost,
@@ -66,12 +67,14 @@ from overfly.runtime.node.step_processes import StepProcesses, fork_step_process
 from overfly.runtime.node.summoner import Summoner
 from overfly.runtime.node.terrestrial import FROM_SHARD, OFFER, SUMMONS, TO_STATION
 from overfly.runtime.overrun import OverrunWatch
+from overfly.runtime.release import release
 from overfly.runtime.stats import NodeStats, Stat
 from overfly.runtime.supervision import raise_priority
 from overfly.satellite.core import SatelliteCore
 from overfly.security.identity import Identity
 from overfly.security.rejections import Rejections
 from overfly.security.tokens import Tokens
+from overfly.security.trust import is_planning_host
 
 SCRUB_WALL_S = 4.0
 SATELLITE_SCRUB_WALL_S = 20.0
@@ -213,6 +216,10 @@ class NodeProcess:
         core.membership.is_founding = is_new
         metrics = Metrics(core, self._deployment.folders.node(self._name), self._shards.cpu_s)
         host.listeners.append(metrics.note)
+        host_of = self._deployment.host_of or {self._name: socket.gethostname()}
+        core.hosts.place(host_of, {its for name, its in host_of.items() if is_planning_host(name)}, release())
+        core.logbook.bind(read_pages(logbook := self._deployment.folders.logbook(self._name)))
+        host.depot.on_word = core.hosts.hear
         sites = [site for site in self._fleet.sites if site != self._name]
 
         def is_cut_from(other: str) -> bool:
@@ -230,6 +237,7 @@ class NodeProcess:
             self._watch_backlog(core),
             free_ended_terms(lambda: core.terms_ended),
             metrics.watch_lag(),
+            keep_logbook(core, logbook),
             borrower.run(
                 lambda: core.claims_term,
                 workers_wanted(self._fleet),

@@ -5,6 +5,7 @@ It only reads files, a little at a time, so it may run on the site's loop. Each 
 
 import asyncio
 import zlib
+from collections.abc import Callable
 from contextlib import suppress
 
 from msgspec import DecodeError
@@ -16,12 +17,16 @@ from overfly.runtime.shipping.stock import Stock
 
 _CHUNK_BYTES = 64 * 1024
 _REQUEST_BYTES = 1024
+_RELEASE_CHARACTERS = 64
 
 
 class AskStock(Message, frozen=True):
     world: str
     known: int
     """The `checksum` of the last answer."""
+    release: str = ""
+    boot_s: float = 0
+    """These two are the caller's host's word of itself: see `ground/monitoring/hosts.py`."""
 
 
 class InStock(Message, frozen=True):
@@ -45,6 +50,8 @@ class Chunk(Message, frozen=True):
 class Depot:
     def __init__(self, stock: Stock) -> None:
         self._stock = stock
+        self.on_word: Callable[[str, str, float], None] = lambda *_: None
+        """Gets each caller that asks, with its host's release and start."""
         self._callers: dict[str, Channel[AskStock | AskFile]] = {}
 
     async def serve(self, caller: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -56,6 +63,7 @@ class Depot:
                 if isinstance(asked, AskFile):
                     await self._send_file(asked.name, channel)
                 elif asked.world == self._stock.folder.name:
+                    self.on_word(caller, asked.release[:_RELEASE_CHARACTERS], asked.boot_s)
                     await _send(channel, self._in_stock(asked.known))
                 else:
                     break

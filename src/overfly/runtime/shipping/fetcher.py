@@ -17,6 +17,7 @@ from overfly.aio.rpc import Channel, Message, Streams
 from overfly.contacts.notices import Notice
 from overfly.contacts.parcels import Block, pack, parcels_among, tables_among, unpack
 from overfly.model.timeouts import ROUND_WALL_S, STUCK_WALL_S
+from overfly.runtime.release import release
 from overfly.runtime.shipping.depot import AskFile, AskStock, Chunk, InStock
 from overfly.runtime.shipping.stock import Stock
 
@@ -27,8 +28,8 @@ Call = Callable[[str], Awaitable[Streams]]
 class _Site:
     """What one control site last said that it has. One that fails to answer has nothing."""
 
-    def __init__(self, name: str, call: Call, stock: Stock) -> None:
-        self.name, self._call, self._stock = name, call, stock
+    def __init__(self, name: str, call: Call, stock: Stock, boot_s: float) -> None:
+        self.name, self._call, self._stock, self._boot_s = name, call, stock, boot_s
         self._channel: Channel[InStock | Chunk] | None = None
         self._turn = asyncio.Lock()
         self.was_asked = asyncio.Event()
@@ -47,7 +48,9 @@ class _Site:
         async with self._turn:
             try:
                 self._channel = self._channel or Channel(await self._call(self.name), InStock | Chunk)
-                self._channel.send(AskStock(self._stock.folder.name, self.said.checksum))
+                self._channel.send(
+                    AskStock(self._stock.folder.name, self.said.checksum, release(), self._boot_s)
+                )
                 said = await self._receive(InStock)
                 for name, _ in said.notices.items() - self.said.notices.items():
                     self.notices[name] = self._stock.notice(name).parse(await self._read(name))
@@ -87,9 +90,11 @@ class _Site:
 
 
 class Fetcher:
-    def __init__(self, stock: Stock, sites: Sequence[str], own_site: str | None, call: Call) -> None:
+    def __init__(
+        self, stock: Stock, sites: Sequence[str], own_site: str | None, call: Call, boot_s: float = 0
+    ) -> None:
         self._stock, self._names, self.own_site = stock, sites, own_site
-        self._sites = {name: _Site(name, call, stock) for name in sites if name != own_site}
+        self._sites = {name: _Site(name, call, stock, boot_s) for name in sites if name != own_site}
 
     async def start(self, tasks: asyncio.TaskGroup) -> list[asyncio.Task[None]]:
         """Keep asking each site by itself, so that a slow one delays no other. Return once all have been tried."""

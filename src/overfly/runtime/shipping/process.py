@@ -52,7 +52,7 @@ def _keeper(deployment: Deployment, contacts: ContactPlan) -> Keeper:
         addresses = deployment.layout.addresses("terrestrial")
         return await open_stream(identity(next(callers[site])), addresses, CONTACTS, site)
 
-    fetcher = Fetcher(Stock(contacts), list(callers), _own_site(deployment), call)
+    fetcher = Fetcher(Stock(contacts), list(callers), _own_site(deployment), call, deployment.boot_s)
     return Keeper(contacts, fetcher, MissionClock.open(deployment.folders.clock).now, deployment.changes)
 
 

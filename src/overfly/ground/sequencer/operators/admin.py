@@ -1,10 +1,12 @@
 """Answers what operators ask of the leader: its overview and incidents, outages, pauses, orbits and backups."""
 
 import math
+from collections import defaultdict
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 
 from msgspec import json
+from msgspec.structs import replace
 
 from overfly.ground.estimation.incidents import IncidentLog
 from overfly.ground.estimation.outages import MARGIN_S, MAX_OUTAGES, key_of
@@ -60,7 +62,7 @@ from overfly.resources.utilization import CARRYING_AHEAD_S, load_of
 FRESH_WALL_S = 0.9
 """How long an overview is cached before a new one is made."""
 _ADMISSION = ""
-"""The subject of a pause. That of an outage is its node."""
+"""The subject of a pause. Those of an outage are its nodes."""
 _ORBITS = " orbits"
 
 
@@ -122,11 +124,10 @@ class Admin:
                     self._overview = Answer(200, body=json.encode(self._make_overview()))
                 return self._overview
             case AskIncidents():
-                return Answer(
-                    200, body=json.encode(self._incidents.listed(message.limit, message.node, message.job))
-                )
+                listed = self._incidents.listed(message.limit, message.node, message.job, message.silences)
+                return Answer(200, body=json.encode(listed))
             case ChangeOrbits():
-                async with self._in_turn(message, _ORBITS, ORBITS_VERSION) as version:
+                async with self._in_turn(message, ORBITS_VERSION, _ORBITS) as version:
                     return await self._versions.change(message, version)
             case NoteBackup():
                 return await self._note_backup(message.mission_s, message.by)
@@ -139,16 +140,18 @@ class Admin:
                 async with self._in_turn(change, FORECAST_VERSION, FORECAST_VERSION) as version:
                     return await self._forecasts.change(change, version)
             case Deny():
-                async with self._in_turn(change, change.denial.station, DENIALS_VERSION) as version:
+                async with self._in_turn(change, DENIALS_VERSION, change.denial.station) as version:
                     return await self._denying.change(change, version)
             case Announce():
-                async with self._in_turn(change, change.outage.node, OUTAGES_VERSION) as version:
-                    return await self._announce(change.outage, change.by, version)
+                async with self._in_turn(
+                    change, OUTAGES_VERSION, *change.nodes or [change.outage.node]
+                ) as version:
+                    return await self._announce(change, version)
             case Withdraw():
-                async with self._in_turn(change, change.node, OUTAGES_VERSION) as version:
-                    return await self._withdraw(change.node, change.from_s, change.by, version)
+                async with self._in_turn(change, OUTAGES_VERSION, *change.nodes or [change.node]) as version:
+                    return await self._withdraw(change, version)
             case SetPause():
-                async with self._in_turn(change, _ADMISSION, ADMISSION_VERSION) as version:
+                async with self._in_turn(change, ADMISSION_VERSION, _ADMISSION) as version:
                     pause = await self._set_pause(change.reason, change.by, version)
                 if pause is not None:  # Answer once the jobs that were being planned have been decided.
                     await self._submissions.settled()
@@ -160,8 +163,8 @@ class Admin:
     async def _in_turn(
         self,
         change: Announce | Withdraw | SetPause | ChangeOrbits | Deny | SetForecast,
-        subject: str,
         version_key: str,
+        *subjects: str,
     ) -> AsyncIterator[dict[str, bytes]]:
         """Make changes one at a time, so that each sees those before it. One that changes nothing counts too.
 
@@ -169,10 +172,12 @@ class Admin:
         writes it, so the version that was checked here is still the latest at that commit.
         """
         async with self._versions.mutex.held():
-            self._decisions.check(change.ticket, subject)
+            for subject in subjects:
+                self._decisions.check(change.ticket, subject)
             if change.precondition is not None:
                 require(change.precondition, version_of(await self._host.records.get(version_key)))
-            self._decisions.note(subject)
+            for subject in subjects:
+                self._decisions.note(subject)
             yield {version_key: json.encode(self._host.now())}
 
     def _make_overview(self) -> Overview:
@@ -224,31 +229,42 @@ class Admin:
             self.backed_up_s = mission_s
         return Answer(200)
 
-    async def _announce(self, outage: PlannedOutage, by: str, version: dict[str, bytes]) -> Answer:
-        outages, now_s = self._state.outages, self._host.now()
-        for old in [old for old in outages if old.until_s + MARGIN_S < now_s]:
-            await self._writer.write({}, (key_of(old),))
-            self._state.publish(OutageRemoved(old))
-        if sum(key_of(other) != key_of(outage) for other in outages) >= MAX_OUTAGES:
+    async def _announce(self, change: Announce, version: dict[str, bytes]) -> Answer:
+        """Record the outages of all the nodes that are meant, or of none."""
+        outages, now_s, asked = self._state.outages, self._host.now(), change.outage
+        if over := [old for old in outages if old.until_s + MARGIN_S < now_s]:
+            await self._writer.write({}, tuple(map(key_of, over)))
+            for old in over:
+                self._state.publish(OutageRemoved(old))
+        nodes = change.nodes or (asked.node,)
+        new = {key_of(outage): outage for outage in (replace(asked, node=node) for node in nodes)}
+        if len(new.keys() | map(key_of, outages)) > MAX_OUTAGES:
             await self._writer.write(version)
-            return Answer(409, reason=f"{MAX_OUTAGES} outages are planned already; remove some")
-        act = Act(self._host.now(), by, "outage_planned", outage.node, _span_of(outage))
-        await self._writer.enact(act, version | {key_of(outage): codec.encode(outage)})
-        self._state.publish(OutageAdded(outage))
-        self._host.log(OutagePlanned([outage.node], outage.from_s, outage.for_s))
-        self._shards.send_all(OutageAnnounced(outage.node))
+            return Answer(409, reason=f"at most {MAX_OUTAGES} outages of nodes may be planned; remove some")
+        act = Act(self._host.now(), change.by, "outage_planned", asked.node, _span_of(asked))
+        await self._writer.enact(act, version | {key: codec.encode(outage) for key, outage in new.items()})
+        for outage in new.values():
+            self._state.publish(OutageAdded(outage))
+        self._host.log(OutagePlanned(list(nodes), asked.from_s, asked.for_s))
+        for node in nodes:
+            self._shards.send_all(OutageAnnounced(node))
         return Answer(201)
 
-    async def _withdraw(self, node: str, from_s: float | None, by: str, version: dict[str, bytes]) -> Answer:
-        meant = [o for o in self._state.outages if o.node == node and from_s in (None, o.from_s)]
-        if not meant:
+    async def _withdraw(self, change: Withdraw, version: dict[str, bytes]) -> Answer:
+        nodes, by_span = set(change.nodes or [change.node]), defaultdict(list)
+        for outage in self._state.outages:
+            if outage.node in nodes and change.from_s in (None, outage.from_s):
+                by_span[_span_of(outage)].append(outage)
+        if not by_span:
             await self._writer.write(version)
-            return Answer(404, reason=f"no such outage of {node!r} is planned; `overfly outage list` has all")
-        for outage in meant:
-            act = Act(self._host.now(), by, "outage_withdrawn", node, _span_of(outage))
-            await self._writer.enact(act, version, (key_of(outage),))
-            self._state.publish(OutageRemoved(outage))
-        self._host.log(OutageWithdrawn([node]))
+            reason = f"no such outage of {change.node!r} is planned; `overfly outage list` has all"
+            return Answer(404, reason=reason)
+        for span, meant in by_span.items():
+            act = Act(self._host.now(), change.by, "outage_withdrawn", change.node, span)
+            await self._writer.enact(act, version, tuple(map(key_of, meant)))
+            for outage in meant:
+                self._state.publish(OutageRemoved(outage))
+        self._host.log(OutageWithdrawn(sorted({it.node for meant in by_span.values() for it in meant})))
         return Answer(200)
 
 

@@ -1,0 +1,75 @@
+"""The fleet's status: its hosts, its control sites, its refusals and the use of its resources."""
+
+from msgspec import Struct
+
+from overfly.model.codec import Extensible
+from overfly.model.operations.logbook import Extract, Refusals
+from overfly.model.operations.use import Use
+
+REFUSALS_SPAN_S = 86_400
+USE_SPAN_S = 3600
+
+
+class HostWord(Struct, frozen=True):
+    """The last that a site has heard from a host."""
+
+    release: str
+    heard_s: float
+
+
+class HostSilence(Extensible, frozen=True):
+    """A time in which a site heard nothing from a host, or across which the host has restarted."""
+
+    host: str
+    nodes: tuple[str, ...]
+    since_s: float
+    until_s: float | None
+    """It is None while the silence lasts."""
+    was_heard: bool = True
+    """Whether the site had heard the host before. If not, the silence may be older than `since_s`."""
+
+
+class SiteWord(Struct, frozen=True):
+    """What one control site tells another that is gathering the status."""
+
+    not_ready: str | None
+    down: tuple[str, ...] | None
+    """The nodes that it takes to be down, if it leads."""
+    hosts: dict[str, HostWord]
+    refusals: Extract
+    use: Extract
+
+
+class HostStatus(Struct, frozen=True):
+    name: str
+    release: str | None
+    heard_s: float | None
+    """When a control site last heard from it. This and `release` are None if none has since it started."""
+    is_silent: bool
+    nodes: tuple[str, ...]
+    down: tuple[str, ...] | None
+    """Those of its nodes that the leader takes to be down, or None if no leader answers."""
+
+
+class SiteStatus(Struct, frozen=True):
+    name: str
+    host: str
+    not_ready: str | None
+    """Why it is not ready, as at its `/readyz`, or None if it is."""
+
+
+class FleetStatus(Struct, frozen=True):
+    now_s: float
+    site: str
+    """The control site that has gathered this."""
+    leader: str | None
+    hosts: tuple[HostStatus, ...]
+    sites: tuple[SiteStatus, ...]
+    refusals: tuple[Refusals, ...]
+    """Those of the last day, by cause."""
+    use: dict[str, Use]
+    """That of the last hour, by kind of resource."""
+    binds: str | None
+    """The most used of the kinds whose busiest tenth is full, if any is."""
+    unread_sites: tuple[str, ...]
+    """The control sites that did not answer. `refusals` and `use` lack the times at which they led."""

@@ -17,6 +17,9 @@ from playwright.sync_api import Page, Route, expect
 from overfly.model.jobs.history import JobHistory
 from overfly.model.jobs.job import JobRecord
 from overfly.model.operations.incident import Incident, Incidents
+from overfly.model.operations.logbook import Refusals
+from overfly.model.operations.status import FleetStatus, HostStatus, SiteStatus
+from overfly.model.operations.use import Use
 from tests.cluster.browser import page_at, sign_in
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_archive import at_desk
@@ -32,9 +35,15 @@ FLEET = {
     "titles": {},
     "site": "alpha",
     "role": "analyst",
+    "signed_in": "ada",
     "clock": CLOCK,
     "unheard_sites": [],
 }
+
+HOST = HostStatus("rack-1", "1.0", 3600, False, ("a-000", "a-001"), ())
+STATUS = FleetStatus(
+    3600, "alpha", "alpha", (HOST,), (SiteStatus("alpha", "rack-1", None),), (), {}, None, ()
+)
 
 
 class Site:
@@ -151,6 +160,7 @@ def as_an_operator(site: Site, folder: Path) -> dict[str, object]:
         | {"role": "operator", "interval_s": 600, "satellites": satellites, "stations": fleet.stations},
         "fleet/overview": overview,
         "fleet/doubts": {"out_of_orbit": [], "out_of_reach": [], "doubts": []},
+        "fleet/status": msgspec.to_builtins(STATUS),
         "admission": {"pause": None},
         "incidents": {"incidents": [], "now_s": 0, "since_s": 0},
         **{f"fleet/sky/{n}": {"from_s": 600 * n, "step_s": 600, "km": km, "contacts": []} for n in (6, 7)},
@@ -165,6 +175,7 @@ def as_an_operator(site: Site, folder: Path) -> dict[str, object]:
     [
         ("changes", ["#jobs", "[data-figure='Delivered']"]),
         ("incidents", ["#incidents"]),
+        ("fleet/status", ["#hosts", "#readiness", "#use", "#refusals", "[data-figure='Refused in a day']"]),
         ("fleet/overview", ["#load", "#globe", "#performance", "[data-figure='Nodes down']"]),
     ],
 )
@@ -379,3 +390,50 @@ def test_a_map_without_webgl_says_so(site: Site) -> None:
     )
     open_the_map(site, "map")
     expect(site.page.locator("#map")).to_contain_text("It needs WebGL")
+
+
+def test_the_status_shows_a_dead_host_refusals_and_what_binds(site: Site, tmp_path: Path) -> None:
+    as_an_operator(site, tmp_path)
+    page, dead = site.page, replace(HOST, heard_s=3000, is_silent=True, down=("a-001",))
+    refusals = (Refusals("fair_share", 2914, 3000, "<img src=x>"),)
+    use = {"antennas": Use(0.4, 0.95)}
+    site.answers["fleet/status"] = replace(
+        STATUS, hosts=(dead,), refusals=refusals, use=use, binds="antennas"
+    )
+    expect(page.locator("#age.bad")).to_have_text("hosts down: 1")
+    expect(page.locator("[data-figure='Refused in a day']")).to_contain_text("2,914 fair share")
+    page.get_by_role("link", name="Status").click()
+    expect(page.locator("#hosts tbody td")).to_have_text(["1.0", "2", "1", "silent for 10.0 min"])
+    expect(page.locator("#refusals tbody td").last).to_have_text("<img src=x>")
+    expect(page.locator("#use h2")).to_contain_text("the antennas bind")
+    page.route("**/admission/pause", lambda route: route.fulfill(status=422, json={"reason": "too long"}))
+    page.get_by_label("Reason").fill("a drill")
+    page.get_by_role("button", name="Pause admission").click()
+    expect(page.locator("#admission").get_by_role("alert")).to_contain_text("too long")
+
+
+def test_jobs_sort_by_latency_and_a_cancellation_asks_first(site: Site, tmp_path: Path) -> None:
+    ends = {
+        "quick": ("delivered", 60),
+        "given up": ("cancelled", 9000),
+        "slow": ("delivered", 600),
+        "lost": ("failed", 5),
+    }
+    jobs = [JobRecord(key, status, "", "routine", 0, 9999, 5, end_s) for key, (status, end_s) in ends.items()]
+    site.answers["jobs"] = {"jobs": jobs, "cursor": 0, "next": None}
+    stage = Stage(tmp_path, chain())
+    stage.until("captured")
+    site.answers["jobs/a/history"] = at_desk(stage, stage.leader(), "history", "a")
+    site.open()
+    page, methods = site.page, []
+    expect(page.locator("#account")).to_contain_text("ada · analyst")
+    expect(page.get_by_role("link", name="Status")).to_be_hidden()
+    page.get_by_role("button", name="Latency against target").click()
+    expect(page.locator("a.job .key")).to_have_text(["lost", "slow", "quick", "given up"])
+    page.get_by_role("button", name="Start").click()
+    expect(page.locator("a.job .key")).to_have_text(list(ends))
+    page.evaluate("location.hash = 'job=a'")
+    page.on("request", lambda request: methods.append(request.method))
+    page.get_by_role("button", name="Cancel the job").click()  # The question is answered with no.
+    site.await_calls("jobs/a/history", 1)
+    assert set(methods) == {"GET"}

@@ -21,7 +21,8 @@ def page_at(url: str, patience_wall_s: float = PATIENCE_WALL_S / 4) -> Iterator[
     expect.set_options(timeout=1000 * patience_wall_s)
     errors, asked = [], []
     with sync_playwright() as driver:
-        page = driver.chromium.launch(executable_path=CHROMIUM, args=_SOFTWARE_WEBGL).new_page()
+        browser = driver.chromium.launch(executable_path=CHROMIUM, args=_SOFTWARE_WEBGL)
+        page = browser.new_page(ignore_https_errors=True)  # A test's fleet has an authority of its own.
         page.set_default_timeout(1000 * patience_wall_s)
         page.on("pageerror", lambda error: errors.append(error))
         page.on("console", lambda said: "Security Policy" in said.text and errors.append(said.text))

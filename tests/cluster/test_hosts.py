@@ -24,6 +24,7 @@ from overfly.workloads.generate import make_workload
 from overfly.workloads.workload import Submission, write_workload
 from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, overfly
 from tests.cluster.hosts import NAMES, Hosts, command, hosts_in
+from tests.cluster.on_duty import lose_a_host_and_then_the_leader
 from tests.fleets import JOB
 
 SPEED = 150
@@ -54,7 +55,7 @@ def restarts(hosts: Hosts) -> set[str]:
     return {it.about[0] for it in incidents if it.state == "restarted" or "restarted" in it.failures}
 
 
-def test_a_first_start_long_after_the_others_is_no_restart(tmp_path: Path) -> None:
+def test_a_late_first_start_is_no_restart_and_an_operator_sees_hosts_die(tmp_path: Path) -> None:
     with hosts_in(tmp_path) as hosts:
         hosts.init(SPEED, names=(*NAMES, "early", "late"))
         hosts.start(*NAMES, "early")
@@ -63,6 +64,7 @@ def test_a_first_start_long_after_the_others_is_no_restart(tmp_path: Path) -> No
         late = HostBundle.open(hosts.bundles).cluster.hosts[-1]
         eventually(lambda: any(map(hosts.has_heard, late.nodes)))
         assert restarts(hosts) == set()
+        lose_a_host_and_then_the_leader(hosts, "late")
 
 
 def test_a_first_start_is_no_restart_and_a_second_is(hosts: Hosts) -> None:

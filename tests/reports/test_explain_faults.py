@@ -3,9 +3,13 @@
 from pathlib import Path
 
 from overfly.model.calls.principal import FIRST_OPERATOR
-from overfly.reports.explanation import Explanation
+from overfly.model.jobs.history import Revision
+from overfly.model.operations.incident import Incident
+from overfly.reports.costs import costliest
+from overfly.reports.explanation import Cost, Explanation
 from overfly.reports.from_history import explain_history
 from overfly.reports.from_record import explain_record
+from overfly.reports.text import render
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_capture_terms import HOUR_S, asking, window
 
@@ -46,3 +50,22 @@ def test_commands_that_are_held_back_until_a_window_are_a_wait_for_access(tmp_pa
     stage.keeps_every_promise()
     spent_s = explain_record(tmp_path / "record", "a").spent_s
     assert spent_s["access"] > 5 * HOUR_S and spent_s["command"] < HOUR_S
+
+
+def test_it_opens_with_the_fault_that_cost_most(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.strike("reboot", node := stage.until("computed", step="mask")["node"], for_s=600)
+    stage.keeps_every_promise()
+    for explanation in (explained_live(stage), explain_record(tmp_path / "record", "a")):
+        assert node in explanation.costliest.what and explanation.costliest.cost_s > 300
+        assert render(explanation).splitlines()[1].startswith("What cost it most: a failure at")
+
+
+def test_the_plans_that_one_host_broke_add_up_and_outweigh_the_last_setback() -> None:
+    minutes = [(74, ()), (94, ("a",)), (112, ("b",)), (132, ("a", "x")), (160, ("y",)), (150, ("y",))]
+    revisions = [
+        Revision(i, 10 * i, 60 * end, "plan_broken", about) for i, (end, about) in enumerate(minutes)
+    ]
+    host = Incident("id", "host_outage", ("a", "b"), "open", 5, None, {}, (), 1, ("j",), "rack-1")
+    assert costliest(revisions, [host]) == Cost("host rack-1 (2 nodes) is down", 58 * 60, 3, "id")
+    assert costliest(revisions).incident is None and costliest(revisions[4:], [host]) is None

@@ -1,0 +1,85 @@
+"""What an operator does in a cluster's console and at its command line, over TLS, while hosts die."""
+
+import json
+import subprocess
+import sys
+
+from playwright.sync_api import Page, expect
+
+from overfly.client import Client
+from overfly.model.operations.outage import PlannedOutage
+from overfly.runtime.cluster.credentials import HostBundle
+from overfly.runtime.release import release
+from tests.cluster.browser import page_at, sign_in
+from tests.cluster.fleets import eventually
+from tests.cluster.hosts import Hosts
+from tests.fleets import JOB
+
+REASON = "<img src=x> & a drill"
+
+
+def lose_a_host_and_then_the_leader(hosts: Hosts, victim: str) -> None:
+    """`victim` is a host without a control site."""
+    bundle = HostBundle.open(hosts.bundles)
+    with hosts.client() as client:
+        eventually(lambda: {host.release for host in client.fleet_status().hosts} == {release()})
+        leader = eventually(lambda: client.fleet_status().leader)
+        urls = bundle.cluster.layout(bundle.fleet).urls(tls=True)
+        with page_at(next(url for site, url in urls.items() if site != leader)) as page:
+            sign_in(page, bundle.token)
+            expect(page.locator("#account")).to_contain_text("(first token) · operator")
+            client.submit(JOB | {"key": "unwanted", "deadline_s": 100_000, "not_before_s": 500_000})
+            page.get_by_role("link", name="Status").click()
+            _lose(hosts, client, page, victim)
+            hosts.stop(next(host.name for host in bundle.cluster.hosts if leader in host.nodes), kill=True)
+            expect(page.locator("#readiness tr", has_text=leader)).to_contain_text("does not hear it")
+            eventually(lambda: client.fleet_status().leader not in (None, leader))
+            _use_the_controls(client, page)
+
+
+def _lose(hosts: Hosts, client: Client, page: Page, victim: str) -> None:
+    nodes = next(host.nodes for host in client.fleet_status().hosts if host.name == victim)
+    hosts.stop(victim, kill=True)
+    expect(page.locator("#hosts tr", has_text=victim)).to_contain_text("silent for")
+    expect(page.locator("#age")).to_contain_text("hosts down")
+    expect(page.locator("#incidents")).to_contain_text(f"host {victim} (")
+
+    def open_incidents_once_several_are_missed() -> list[str]:
+        down = next(host.down for host in client.fleet_status().hosts if host.name == victim)
+        listed = client.incidents(limit=500).incidents if len(down or ()) > 2 else ()
+        about_it = [it.host for it in listed if it.state == "open" and set(it.about) & set(nodes)]
+        return about_it if victim in about_it else []
+
+    assert eventually(open_incidents_once_several_are_missed) == [victim]
+    line = [sys.executable, "-m", "overfly", "status", "--data", str(hosts.bundles)]
+    told = subprocess.run(line, capture_output=True, text=True, check=True).stdout.splitlines()
+    assert "SILENT for" in next(row for row in told if row.startswith(victim))
+    as_json = json.loads(subprocess.run([*line, "--json"], capture_output=True, check=True).stdout)
+    assert victim in [host["name"] for host in as_json["hosts"] if host["is_silent"]]
+
+    client.add_outage(PlannedOutage(victim, 10**7, 60))
+    assert {outage.node for outage in client.outages().outages} == set(nodes)
+    client.remove_outage(victim)
+    assert client.outages().outages == ()
+
+
+def _use_the_controls(client: Client, page: Page) -> None:
+    page.get_by_label("Reason").fill(REASON)
+    page.get_by_role("button", name="Pause admission").click()
+    expect(page.locator("#admission")).to_contain_text(REASON)
+    assert client.admission().pause.reason == REASON
+    page.get_by_role("button", name="Resume admission").click()
+    expect(page.locator("#admission")).to_contain_text("The fleet admits jobs")
+    assert client.admission().pause is None
+
+    page.get_by_role("link", name="Fleet").click()
+    page.get_by_role("button", name="Latency against target").click()
+    page.locator("a.job", has_text="unwanted").click()
+    page.once("dialog", lambda question: question.accept())
+    page.get_by_role("button", name="Cancel the job").click()
+    expect(page.locator("#job .pill")).to_have_text("cancelled")
+    assert client.status("unwanted").status == "cancelled"
+
+    page.get_by_role("button", name="Sign out").click()
+    expect(page.get_by_label("Token")).to_be_visible()
+    assert page.evaluate("sessionStorage.length") == 0

@@ -9,7 +9,7 @@ a first start was undisturbed, and one late heartbeat clears it. Any node that w
 A replaced host knows of no earlier start either, so the leader believes it only of a node that it has never heard.
 
 **Test.** `test_a_start_on_a_new_host_is_a_restart_only_of_a_node_that_had_been_heard` fails with the old rule. The test that failed in CI passed our one run with that rule, so the cause of that failure is still unproven.
-`test_a_first_start_long_after_the_others_is_no_restart` fails if real hosts do not say that a start is their first.
+`test_a_late_first_start_is_no_restart_and_an_operator_sees_hosts_die` fails if real hosts do not say that a start is their first.
 
 **Cost.** One field in each of the two messages. If a host is replaced and the leader changes too, the outage ends as `over`, and not as `restarted`.
 

@@ -101,11 +101,11 @@ def test_the_status_adds_up_all_logbooks_and_names_the_sites_that_it_lacks(tmp_p
     assert extract.unread_sites == (lost,) and extract.use == {}
 
 
-@pytest.mark.parametrize("name", ["odd", "host:odd", "a-00[0-3]"])
+@pytest.mark.parametrize("name", ["odd", "host:odd", "s-00[0-3]"])
 def test_an_outage_takes_a_host_or_a_pattern(tmp_path: Path, name: str) -> None:
     cluster = Cluster(tmp_path)
     stage, operators = cluster.stage, cluster.asked.operators
-    meant = cluster.odd if "odd" in name else ("a-000", "a-001", "a-002", "a-003")
+    meant = cluster.odd if "odd" in name else ("s-000", "s-001", "s-002", "s-003")
     assert answer(stage, operators.announce(PlannedOutage(name, 10**6, 60))).code == 201
     assert answer(stage, operators.announce(PlannedOutage("nothing*", 10**6, 60))).code == 422
     assert {outage.node for outage in answer(stage, operators.outages()).outages} == set(meant)

@@ -28,7 +28,7 @@ Call = Callable[[str], Awaitable[Streams]]
 class _Site:
     """What one control site last said that it has. One that fails to answer has nothing."""
 
-    def __init__(self, name: str, call: Call, stock: Stock, boot_s: float) -> None:
+    def __init__(self, name: str, call: Call, stock: Stock, boot_s: float = 0) -> None:
         self.name, self._call, self._stock, self._boot_s = name, call, stock, boot_s
         self._channel: Channel[InStock | Chunk] | None = None
         self._turn = asyncio.Lock()

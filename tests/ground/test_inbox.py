@@ -6,19 +6,18 @@ import pytest
 
 from overfly.ground.network import inbox
 from overfly.ground.network import messages as msg
+from overfly.model import shares
 
 
-def open_inbox(
-    handled: list[msg.Message], now: Callable[[], float], wall_s: Callable[[], float] = time.monotonic
-) -> inbox.Inbox:
-    call_soon = asyncio.get_running_loop().call_soon
-    return inbox.Inbox(lambda _, encoded: msg.decode(encoded), handled.append, now, wall_s, call_soon)
+def open_inbox(handled: list[msg.Message], now: Callable[[], float]) -> inbox.Inbox:
+    queues = shares.Shares(time.monotonic, asyncio.get_running_loop().call_soon)
+    return inbox.Inbox(lambda _, encoded: msg.decode(encoded), handled.append, now, queues)
 
 
 def test_a_flood_of_telemetry_delays_neither_heartbeats_nor_confirmations(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
-    monkeypatch.setattr(inbox, "TURN_WALL_S", 0)  # One report a turn.
+    monkeypatch.setattr(shares, "TURN_WALL_S", 0)  # One report a turn.
     flood = [msg.Downlinked(bytes([number])) for number in range(10)]
     beat, report = msg.Heartbeat("troll", 0, 0), msg.StationReport("troll", "a", 0, ())
 
@@ -72,28 +71,5 @@ def test_one_senders_flood_waits_only_up_to_a_limit(monkeypatch: pytest.MonkeyPa
             for _ in range(12):
                 await asyncio.sleep(0)
         assert handled == [flood, flood, flood, other] * 2
-
-    asyncio.run(scenario())
-
-
-@pytest.mark.parametrize(
-    ("kind", "waited_wall_s", "in_one_turn"),
-    [("telemetry", 0.1, 2), ("telemetry", 3, 34), ("station", 0.1, 17)],
-)
-def test_a_busy_loop_gives_a_longer_turn_only_to_stations_reports_and_overdue_telemetry(
-    kind: str, waited_wall_s: float, in_one_turn: int
-) -> None:
-    handled: list[msg.Message] = []
-    wall_s = 0.0  # Each report takes 6 ms of this clock.
-
-    async def scenario() -> None:
-        nonlocal wall_s
-        box = open_inbox(handled, lambda: 0, lambda: wall_s + 0.006 * len(handled))
-        for job in map(str, range(40)):
-            report = msg.StationReport("troll", job, 0, ()) if kind == "station" else msg.Downlinked(b"")
-            box.hear("troll", msg.encode(report))
-        wall_s = waited_wall_s
-        await asyncio.sleep(0)
-        assert len(handled) == in_one_turn
 
     asyncio.run(scenario())

@@ -5,12 +5,9 @@ from pathlib import Path
 
 import pytest
 
-from overfly.ground.sequencer.booking.triage import Priority
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.shard.station_reports import StationReports
 from overfly.model.calls.principal import Principal
-from overfly.model.future import Future
-from overfly.model.jobs.job_format import parse_job
 from overfly.model.messaging.messages import Holding
 from overfly.simulation.costs import Costs
 from tests.simulation.stage import Stage, chain
@@ -62,21 +59,6 @@ def test_one_senders_flood_turns_away_neither_its_urgent_job_nor_another_sender(
     )
     stage.run(600)
     assert [answer.result().code for answer in (routine, urgent, other)] == [503, 201, 201]
-
-
-@pytest.mark.parametrize(("lag_s", "is_lent"), [(0, True), (600, False)])
-def test_no_turn_is_lent_while_the_reply_that_it_waits_for_may_lie_unread(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, lag_s: float, is_lent: bool
-) -> None:
-    stage = Stage(tmp_path, chain())
-    stage.until("booked")
-    triage, job = stage.ground_control.sequencer.planners.triage, parse_job(chain(), stage.world.fleet)
-    turns = [triage.queue(Priority.ROUTINE, job) for _ in range(triage.at_once + 1)]
-    monkeypatch.setattr(FleetKeeper, "stream_lag_s", lag_s)
-    for _ in turns[:-1]:
-        triage.lend_turn_if_slow(Future())
-    stage.run(120)
-    assert turns[-1].begun.done == is_lent
 
 
 def test_spares_are_reported_no_more_often_at_a_low_speed_but_at_once_to_a_new_shard(

@@ -12,6 +12,7 @@ from overfly.ground.sequencer.live_jobs import LiveJobs
 from overfly.model.calls.principal import FIRST_OPERATOR, Principal, Quota
 from overfly.model.future import Future
 from overfly.model.jobs.job import Answer, Quote
+from overfly.model.jobs.plan import PlanRequest
 from overfly.orbits import light
 from overfly.workloads.generate import make_workload
 from tests.simulation.stage import STEP_S, Stage, chain, job
@@ -247,7 +248,14 @@ def test_the_default_quota_leaves_other_analysts_half_of_the_storage(
 
 def test_analysts_share_the_planners_and_an_urgent_job_passes_its_own_analysts_queue(tmp_path: Path) -> None:
     stage, busy = Services(tmp_path, policy="queue.min_workers = 14"), Counter[str]()
-    stage.world.machines[stage.leader()].planners._delay_s = lambda asked: busy.update(asked.job.key[0]) or 60
+    begun = set[str]()
+
+    def delay_s(asked: PlanRequest) -> float:
+        busy.update(asked.job.key[0])
+        begun.add(asked.job.key)
+        return 60
+
+    stage.world.machines[stage.leader()].planners._delay_s = delay_s
     stage.send(EVE, [later(f"e{i}-", 1, lon=9 * i - 180)[0] for i in range(40)])
     stage.run(30)
     assert busy == {"e": 12}
@@ -256,4 +264,4 @@ def test_analysts_share_the_planners_and_an_urgent_job_passes_its_own_analysts_q
     stage.run(20)
     assert busy == {"e": 12, "a": 2}
     assert outcomes(stage.hear(urgent)) == {201: 1}
-    assert busy["e"] < 40
+    assert sum(key.startswith("e") for key in begun) <= 24

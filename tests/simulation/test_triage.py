@@ -7,12 +7,13 @@ import pytest
 from overfly.ground.jobs.actions import RequestPlan, Terms
 from overfly.ground.jobs.events import NodeChanged
 from overfly.ground.jobs.replanning import Replanner
-from overfly.ground.network.stations import Unread
 from overfly.ground.sequencer.booking.committer import Committer
 from overfly.ground.sequencer.booking.triage import Priority
 from overfly.model.calls.principal import FIRST_OPERATOR
+from overfly.model.future import spawn
 from overfly.model.jobs.job_format import parse_job
 from overfly.model.jobs.plan import PlanRequest
+from overfly.model.shares import Share
 from tests.simulation.stage import chain
 from tests.simulation.test_quotas import Services, outcomes
 
@@ -92,16 +93,40 @@ def test_urgent_jobs_pass_a_long_queue_but_only_with_their_share_of_the_workers(
     assert [turn.begun.done for turn in (*urgent, routine[triage.at_once])] == [True, False, True]
 
 
-def test_few_plans_are_made_at_once_while_reports_wait_to_be_read(tmp_path: Path) -> None:
-    stage = Services(tmp_path)
+def test_endless_news_slows_admission_to_its_share_and_does_not_stop_it(tmp_path: Path) -> None:
+    stage = Services(tmp_path, policy="queue.min_workers = 8")
     job, sequencer = parse_job(chain(), stage.world.fleet), stage.ground_control.sequencer
-    triage, membership = sequencer.planners.triage, sequencer.state.membership
-    workers, membership.unread = triage.at_once, lambda: Unread(telemetry_s=1000)
-    stage.run(60)
-    turns = [triage.queue(Priority.ROUTINE, job) for _ in range(20)]
-    assert sum(turn.begun.done for turn in turns) == 2 < workers
-    membership.unread = Unread
-    stage.run(600)
-    triage.end(turns[0])
+    triage, machine, begun = sequencer.planners.triage, stage.world.machines[stage.leader()], list[Priority]()
+
+    async def book(priority: Priority) -> None:
+        await (turn := triage.queue(priority, job)).begun
+        begun.append(priority)
+        machine.charge(20)
+        triage.end(turn)
+
+    def read() -> None:
+        machine.charge(1)
+        machine.shares.add(Share.NEWS, read)
+
+    read()
+    for priority in [Priority.REPAIR] * 100 + [Priority.ROUTINE] * 100:
+        spawn(book(priority))
+    stage.run(2 * machine.speed)
+    # Two seconds have room for a hundred, and the bookings' share of that is four ninths.
+    assert 40 <= len(begun) <= 46 and begun.count(Priority.ROUTINE) == pytest.approx(len(begun) / 2, abs=1)
+
+
+def test_a_request_that_has_stepped_aside_is_next_but_gets_no_worker_beyond_those_there_are(
+    tmp_path: Path,
+) -> None:
+    stage = Services(tmp_path)
+    job, triage = parse_job(chain(), stage.world.fleet), stage.ground_control.sequencer.planners.triage
+    first, *others, heir, last = (triage.queue(Priority.ROUTINE, job) for _ in range(triage.at_once + 2))
+    triage.step_aside(first)
     stage.run(1)
-    assert sum(turn.begun.done for turn in turns) == 1 + workers
+    again = triage.resume(first)
+    stage.run(1)
+    assert heir.begun.done and not again.done
+    triage.end(others[0])
+    stage.run(1)
+    assert again.done and not last.begun.done

@@ -21,6 +21,7 @@ from overfly.model.future import Future
 from overfly.model.jobs.plan import Output, PlanRequest, Proposal, Reservations
 from overfly.model.messaging.bundles import Bundle, ControlBundle, DataBundle
 from overfly.model.operations.cloud_forecast import CloudForecast
+from overfly.model.shares import Shares
 from overfly.model.timeouts import TURN_WALL_S
 
 
@@ -659,6 +660,10 @@ class Publisher(Protocol):
 
 
 class SiteHost(StationHost, Protocol):
+    @property
+    def shares(self) -> Shares:
+        """The queues in which work waits for this site's loop."""
+
     @property
     def publisher(self) -> Publisher: ...
 

@@ -33,6 +33,7 @@ from overfly.model.ports import (
     Seat,
     ShardProcesses,
 )
+from overfly.model.shares import Shares
 from overfly.model.timeouts import BEAT_WALL_S, ROUND_WALL_S
 from overfly.simulation.costs import Costs
 from overfly.simulation.disk import MemoryDisk
@@ -124,6 +125,14 @@ class Machine:
         self.frozen_s = self._paused_s = self._busy_until_s = self._look_s = 0.0
 
     @cached_property
+    def shares(self) -> Shares:
+        """Only work that is charged takes any time."""
+        return Shares(lambda: max(self._busy_until_s, self.now()) / self.speed, self._soon)
+
+    def _soon(self, callback: Callable[[], None]) -> None:
+        self.at(self.now(), callback)
+
+    @cached_property
     def maker_keys(self) -> MakerKeys:
         """Outputs are signed as on real hosts, with keys that are the same in every run."""
         return Warrantor(self.sealing_key, None).keys_for(self.name)
@@ -204,10 +213,7 @@ class Machine:
             core.handle(message)
             self.charge(costs.report_ms if isinstance(message, Report) else costs.message_ms)
 
-        def wall_s() -> float:
-            return max(self._busy_until_s, self.now()) / self.speed
-
-        inbox = Inbox(core.read, handle, self.now, wall_s, lambda turn: self.at(self.now(), turn))
+        inbox = Inbox(core.read, handle, self.now, self.shares)
         self._take, core.membership.unread = inbox.hear, inbox.unread
 
     def hear(self, sender: str, encoded: bytes) -> None:

@@ -40,7 +40,8 @@ from overfly.model.future import Future
 from overfly.model.jobs.job import JobRecord
 from overfly.model.jobs.plan import Reservations
 from overfly.model.messaging.messages import EXPIRY_S
-from overfly.model.ports import SiteHost, next_turn
+from overfly.model.ports import SiteHost
+from overfly.model.shares import Share
 
 JOBS_PER_TURN = 50
 """So many jobs are loaded or handed to a shard before other work may run, such as the heartbeats."""
@@ -135,9 +136,8 @@ class LiveJobs:
         self.saved[record.key].is_logged = is_logged
 
     async def tally_inherited(self) -> None:
-        for number, key in enumerate(self.usage.untallied(), 1):
-            if number % (JOBS_PER_TURN // 5) == 0:  # Each step of an admission waits for one turn.
-                await next_turn(self._host)
+        for key in self.usage.untallied():
+            await self._host.shares.turn(Share.REVIEWS)
             try:
                 self.usage.tally(key)
             except Exception as error:

@@ -37,6 +37,7 @@ from overfly.model.ports import (
     ShardProcesses,
     Witnessing,
 )
+from overfly.model.shares import Shares
 from overfly.model.timeouts import SILENT_WALL_S
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.etcd.witnesses import SatelliteWitness, Witness
@@ -258,6 +259,7 @@ class StationProcessHost(ProcessHost):
         super().__init__(deployment, name, contacts)
         give_back_large_blocks()
         self.plug_ins = steps
+        self.shares = Shares(time.monotonic, asyncio.get_running_loop().call_soon)
         self.computer = OnBoardComputer(
             self, deployment.fleet, deployment.variation, self.true_orbits, apart=True
         )

@@ -10,7 +10,6 @@ import itertools
 import os
 import signal
 import socket
-import time
 from collections.abc import Callable, Coroutine, Mapping
 from functools import partial
 from pathlib import Path
@@ -275,9 +274,7 @@ class NodeProcess:
             has_slots=has_slots,
         )
         if isinstance(host, StationProcessHost) and isinstance(core, StationCore):
-            self._inbox = Inbox(
-                core.read, core.handle, host.now, time.monotonic, asyncio.get_running_loop().call_soon
-            )
+            self._inbox = Inbox(core.read, core.handle, host.now, host.shares)
             core.membership.unread = self._inbox.unread
             core.membership.stepped_s = host.clock.stepped_s
             host.network.on_stream[TO_STATION] = partial(

@@ -21,6 +21,7 @@ from overfly.ground.site import shard_core
 from overfly.ground.stream.messages import ToShard
 from overfly.model.events.event import ignore
 from overfly.model.ports import Seat
+from overfly.model.shares import Shares
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, ROUND_WALL_S
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.joiners import Addresses
@@ -116,7 +117,9 @@ class ShardProcessHost:
         try:
             self._core = core = shard_core(self, fleet, self._contacts)
             self._roster, soon = core.state.fleet, asyncio.get_running_loop().call_soon
-            self._inbox = Inbox(core.reports.read, core.reports.handle, self.now, time.monotonic, soon)
+            self._inbox = Inbox(
+                core.reports.read, core.reports.handle, self.now, Shares(time.monotonic, soon)
+            )
             self.clock.notice_freezes(ROUND_WALL_S)
             OverrunWatch(
                 self.clock,

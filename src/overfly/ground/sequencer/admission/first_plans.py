@@ -84,6 +84,7 @@ class FirstPlans:
         is_wanted: Callable[[], bool] = lambda: True,
         next_try: Callable[[], Awaitable[None]] | None = None,
         since_s: float = math.inf,
+        sender: str = "",
     ) -> PlanChange | Refusal:
         if refusal := await refusal_unplanned(job, self._state.fleet, start_s, self._host):
             return refusal
@@ -92,6 +93,7 @@ class FirstPlans:
             job,
             request,
             since_s=since_s,
+            sender=sender,
             propose=self._exchanges.proposer_for(job),
             is_wanted=is_wanted,
             next_try=next_try,

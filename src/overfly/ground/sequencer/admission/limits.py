@@ -13,11 +13,11 @@ from overfly.ground.sequencer.mutex import Semaphore
 from overfly.model.calls.principal import Principal, Quota
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.jobs.job import Answer, Job, Limit
-from overfly.model.ports import Clock, next_turn
+from overfly.model.ports import SiteHost
+from overfly.model.shares import Share
 from overfly.orbits.light import start_in_turns
 from overfly.orbits.sky import Sky
 
-_TALLIES_PER_TURN = 10
 MAX_DRY_RUNS = 2
 """How many of one analyst's dry runs may be waiting or being planned."""
 
@@ -33,11 +33,11 @@ class Busy(Exception):
 
 
 class AnalystLimits:
-    def __init__(self, clock: Clock, fleet: Fleet, usage: Usage, sky: Sky) -> None:
-        self._clock, self._fleet, self._usage = clock, fleet, usage
+    def __init__(self, host: SiteHost, fleet: Fleet, usage: Usage, sky: Sky) -> None:
+        self._host, self._fleet, self._usage = host, fleet, usage
         self._sky, self._fair_share = sky, FairShare(fleet, usage, sky)
         self._open_dry_runs = Counter[str]()
-        self._dry_runs, self._checks = Semaphore(clock), Semaphore(clock)
+        self._dry_runs = Semaphore(host)
 
     async def count(self, who: Principal, job: Job, start_s: float) -> None:
         """Count a job against its analyst's quota, or raise `OverLimit`."""
@@ -77,19 +77,16 @@ class AnalystLimits:
 
     def _start_of(self, job: Job, received_s: float) -> Awaitable[float]:
         """Work out a job's start. That may be costly, so it comes after the limits on an analyst's requests."""
-        return start_in_turns(job, self._fleet.epoch, received_s, self._clock)
+        return start_in_turns(job, self._fleet.epoch, received_s, self._host)
 
     async def _check(
         self, name: str, quota: Quota, job: Job, start_s: float, supposed: Callable[[], Usage] | None = None
     ) -> None:
-        """Raise `OverLimit` if the job would exceed a limit. Each check has a turn of the loop to itself."""
-        async with self._checks:
-            await next_turn(self._clock)
-            # A share depends on what is free, and so on everybody's plans.
-            while keys := self._usage.untallied():
-                for key in keys[:_TALLIES_PER_TURN]:
-                    self._usage.tally(key)
-                await next_turn(self._clock)
+        """Raise `OverLimit` if the job would exceed a limit."""
+        await self._host.shares.turn(Share.BOOKINGS)
+        # A share depends on what is free, and so on everybody's plans.
+        while self._usage.tally_some():
+            await self._host.shares.turn(Share.BOOKINGS)
         usage = supposed() if supposed else self._usage
         shares = FairShare(self._fleet, usage, self._sky) if supposed else self._fair_share
         _check_quota(name, quota, usage.data_of(job) / 1000, usage.jobs[name], usage.data_mb[name] / 1000)
@@ -100,7 +97,7 @@ class AnalystLimits:
                 "the satellites' storage would leave less than that for other analysts. Wait for a job to end, cancel "
                 f"one, or ask an operator for `overfly token quota {name} --capture-gb N`",
             )
-        if share := shares.exhausted_share(name, job, max(start_s, self._clock.now())):
+        if share := shares.exhausted_share(name, job, max(start_s, self._host.now())):
             raise OverLimit(
                 "fair_share",
                 f"over your fair share: {share}. Submit it again once some of your jobs are delivered, "

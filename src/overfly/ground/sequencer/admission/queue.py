@@ -6,7 +6,7 @@ jobs count against an urgent one. Repairs count against routine jobs, but leave 
 
 The last places go by *seniority*. The very last is for a request that has waited longer than all who have one, and the
 one before it for a request that has waited longer than half of them. So while there is a crowd, places go to ever older
-requests, and no place is ever kept from the oldest.
+requests. The room shrinks when plans take longer, so one place beyond it is always kept for the oldest of all.
 
 Only some of an analyst's jobs at a time have a *turn*, in which they go on to the planners' queue. The analysts who
 have any waiting share the workers equally, but for a few that are left to the next. So a flood delays only its sender.
@@ -93,6 +93,8 @@ class AdmissionQueue:
         self._all, self._urgent = _Holders(), _Holders()
         self._turns: dict[str, Semaphore] = {}
         """The turns of each analyst who has a job in the queue."""
+        self._is_overdrawn = False
+        """Whether the place beyond the room is taken."""
         self._turned_away_s = math.inf, -math.inf
         """The first try of the oldest request that has just found the queue crowded, and when it did."""
 
@@ -103,15 +105,15 @@ class AdmissionQueue:
         return last_s - first_s if self._state.now_s <= last_s + self._state.wall(SILENT_WALL_S) else 0
 
     def grant(self, site: str, who: Principal, *, is_urgent: bool) -> Grant:
-        """Return the credits that go with the answer to a try. An overloaded leader only replaces that try's own.
+        """Return the credits that go with the answer to a try.
 
         A try costs its site more than it costs the leader. So the last credits go to other sites than the leader's.
         """
-        state, most = self._state, 1 if self._state.is_overloaded else math.inf
+        state = self._state
         kept = int(_FOR_OTHER_SITES * self._room(_CREDITED, is_urgent)) if site == state.site else 0
 
         def credit(credited: _Places, left: _Places, kept: int = 0) -> Credit:
-            tries = int(min(max(0, credited.free - kept), most))
+            tries = max(0, credited.free - kept)
             waited_s = state.now_s - left.senior_s
             # While there is no place even for a senior, only a longer wait than any so far is worth a try.
             return Credit(
@@ -131,19 +133,21 @@ class AdmissionQueue:
         """
         if self._state.is_too_slow:
             raise Busy
-        is_crowded = len((self._urgent if is_urgent else self._all).all) >= self._room(_CREDITED, is_urgent)
+        ahead = (self._urgent if is_urgent else self._all).all
+        is_crowded = len(ahead) >= self._room(_CREDITED, is_urgent)
         if is_crowded and self._state.now_s - since_s >= self.backlog_s:
             self._turned_away_s = since_s, self._state.now_s
-        if (is_crowded and is_overdue) or not all(
-            it.has_one_for(since_s) for it in self._left(who, 1, is_urgent)
-        ):
+        overdraws = not all(it.has_one_for(since_s) for it in self._left(who, 1, is_urgent))
+        if (is_crowded and is_overdue) or (overdraws and (self._is_overdrawn or since_s >= ahead[0])):
             raise Busy
+        self._is_overdrawn |= overdraws
         counted = (self._all, self._urgent) if is_urgent else (self._all,)
         for holders in counted:
             holders.add(who.owner, since_s)
         try:
             yield
         finally:
+            self._is_overdrawn &= not overdraws
             for holders in counted:
                 holders.remove(who.owner, since_s)
 

@@ -109,6 +109,12 @@ class Usage:
         """Return the keys of the plans that wait for `tally`."""
         return list(self._untallied)
 
+    def tally_some(self) -> bool:
+        """Tally one plan that waits, and return whether there was one."""
+        if (key := next(iter(self._untallied), None)) is not None:
+            self.tally(key)
+        return key is not None
+
     def tally(self, key: str) -> None:
         if key not in self._untallied:
             return

@@ -26,6 +26,7 @@ from overfly.model.future import Future
 from overfly.model.jobs.job import Job
 from overfly.model.jobs.plan import NO_GAIN, InTheWay, LostPlan, PlanRequest, Proposal
 from overfly.model.ports import SiteHost, sleep
+from overfly.model.shares import Share
 from overfly.model.timeouts import BEAT_WALL_S, TURN_WALL_S
 from overfly.planning.standings import Standing, movable
 from overfly.planning.waiting import WaitingJobs, waiting_looks
@@ -90,6 +91,7 @@ class Exchanges:
         waiting, next_s = WaitingJobs(self._policy), state.now_s + policy.review_gap_s
         while state.term.is_open and policy.max_jobs:
             await sleep(self._host, max(0, next_s - state.now_s))
+            await self._host.shares.turn(Share.REVIEWS)
             next_s, down = state.now_s + policy.review_gap_s, state.detector.down.items()
             long_down = {node for node, since_s in down if state.now_s > since_s + policy.long_down_s}
             await self._plan_afresh(waiting.last_looks(self._standings(), long_down, state.now_s))

@@ -1,11 +1,7 @@
 """Queues requests for the planner workers, and has each one planned until its plan can be committed."""
 
 import math
-from bisect import insort
-from collections import deque
 from collections.abc import Awaitable, Callable
-from functools import partial
-from statistics import fmean
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -14,25 +10,19 @@ from overfly.ground.records.schema import refusal_for_size
 from overfly.ground.sequencer.booking.committer import Committer
 from overfly.ground.sequencer.booking.holds import Holds
 from overfly.ground.sequencer.booking.lead_time import LeadTime
-from overfly.ground.sequencer.booking.triage import Priority, Triage
+from overfly.ground.sequencer.booking.triage import Priority, Triage, Turn
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.sharding.shards import Shards
 from overfly.model.errors import Unavailable
 from overfly.model.events.failures import CommandsHeldUp
-from overfly.model.future import Future
+from overfly.model.future import attempt
 from overfly.model.jobs.job import Job
 from overfly.model.jobs.plan import LostPlan, Plan, PlanChange, PlanRequest, Proposal
 from overfly.model.jobs.refusals import Obstacle, PlannedOutages, Refusal, SlowPlanning
 from overfly.model.overruns import log_overrun
 from overfly.model.ports import SiteHost, sleep
-from overfly.model.timeouts import (
-    BEAT_WALL_S,
-    LEADER_WALL_S,
-    RECORDS_WALL_S,
-    REST_WALL_S,
-    SAMPLE_WALL_S,
-    TICK_WALL_S,
-)
+from overfly.model.shares import Share
+from overfly.model.timeouts import BEAT_WALL_S, RECORDS_WALL_S, REST_WALL_S
 
 MakeRequest = Callable[[float], Awaitable[PlanRequest]]
 """A function that builds a `PlanRequest`, given the plan's start time. It is called anew for each try at planning."""
@@ -48,7 +38,6 @@ _SLACK = 1.5
 
 So is every first try while repairs are waiting, since recent times are then too short a guess.
 """
-_TURNS_AVERAGED = 16
 _MOVES_TAKE = 2
 """Planning the moves is allowed this many times as long as the try that found the jobs in the way."""
 
@@ -70,13 +59,8 @@ class PlannerQueue:
         self._committer = committer
         self._policy = state.fleet.policy.queue
         self.triage = Triage(host, state)
-        self._turns_wall_s = deque[float](maxlen=_TURNS_AVERAGED)
-        self._began_s: list[float] = []
-        """When each of the turns that are under way began."""
         self._unsent: dict[str, _Unsent] = {}
         self._lead = LeadTime(state)
-        self._right_of_way: list[Future[None]] = []
-        """For each request that keeps losing conflicts, so that new jobs must wait for it: when that is over."""
 
     @property
     def at_once(self) -> int:
@@ -88,10 +72,7 @@ class PlannerQueue:
 
     @property
     def turn_wall_s(self) -> float:
-        """How long recent requests have kept a worker, or how long all workers have been kept now if that is more."""
-        is_full = len(self._began_s) >= self.at_once
-        kept_wall_s = (self._host.now() - self._began_s[-1]) / self._host.speed if is_full else 0
-        return max(fmean(self._turns_wall_s or [SAMPLE_WALL_S]), kept_wall_s)
+        return self.triage.turn_wall_s
 
     @property
     def backlog_s(self) -> float:
@@ -106,6 +87,7 @@ class PlannerQueue:
         *,
         slack_s: float = 0,
         since_s: float = math.inf,
+        sender: str = "",
         may_overbook: bool = True,
         propose: Propose | None = None,
         is_wanted: Callable[[], bool] = lambda: True,
@@ -121,29 +103,21 @@ class PlannerQueue:
 
         Jobs that make way are sent their new plans, as is the job of an `EXCHANGE`. All are saved in one write.
         """
-        await (turn := self.triage.queue(priority, job, slack_s, since_s)).begun
-        self._began_s.append(began_s := self._host.now())
-        over: Future[None] = Future()
+        await (turn := self.triage.queue(priority, job, slack_s, since_s, sender)).begun
 
         async def await_client() -> None:
-            """Lend the worker out meanwhile. That time is no part of the turn's."""
-            nonlocal began_s
             if next_try and not is_wanted():
-                self._end_right_of_way(over)
-                self._began_s.remove(began_s)
-                left_s = self._host.now()
-                try:
-                    await self.triage.lend_turn(next_try())
-                finally:
-                    insort(self._began_s, began_s := began_s + self._host.now() - left_s)
+                self.triage.drop_right_of_way(turn)
+                self.triage.step_aside(turn)
+                await next_try()
 
         try:
             kind = priority, len(job.steps) // _STEPS_PER_KIND
             return await self._plan_until_committed(
+                turn,
                 kind,
                 make_request,
                 by_s,
-                over,
                 is_wanted,
                 await_client,
                 commit=priority != Priority.DRY_RUN,
@@ -151,15 +125,7 @@ class PlannerQueue:
                 propose=propose or self._host.planners.plan,
             )
         finally:
-            self._began_s.remove(began_s)
-            self._note_turn(self._host.now() - began_s)
             self.triage.end(turn)
-            self._end_right_of_way(over)
-
-    def _end_right_of_way(self, over: Future[None]) -> None:
-        if over in self._right_of_way:
-            self._right_of_way = [other for other in self._right_of_way if other is not over]
-            self._host.at(self._host.now(), partial(over.resolve, None))
 
     def note_saved(self, job: str) -> None:
         """Note that a job's new plan has been saved, so its commands are being sent.
@@ -186,10 +152,10 @@ class PlannerQueue:
 
     async def _plan_until_committed(
         self,
+        turn: Turn,
         kind: tuple[Priority, int],
         make_request: MakeRequest,
         by_s: float,
-        over: Future[None],
         is_wanted: Callable[[], bool],
         await_client: Callable[[], Awaitable[None]],
         *,
@@ -207,14 +173,16 @@ class PlannerQueue:
         is_repair, conflicts, was_held_up = kind[0] == Priority.REPAIR, 0, False
         is_new, losses = kind[0] in (Priority.URGENT, Priority.ROUTINE), 0
         for _ in range(_EXCHANGE_TRIES if is_exchange else self._policy.max_tries):
-            while self._right_of_way and self._right_of_way[0] is not over and commit and not is_repair:
-                await self.triage.give_way(self._right_of_way[0])
+            self.triage.give_way(turn)
             await await_client()
+            await self.triage.resume(turn)
             if not self._state.term.is_open:
                 break
             asked_s = host.now()
             slack = _SLACK if self.triage.repairs and not planning_s else 1
-            request = await make_request(asked_s + slack * self._lead.lead_s(kind, planning_s))
+            request = await self._request(
+                turn, make_request, asked_s + slack * self._lead.lead_s(kind, planning_s)
+            )
             flight = self._committer.flight
             keeps_slack = host.is_in_cluster and flight.limits.batteries and request.progress is None
             request = replace(
@@ -227,7 +195,7 @@ class PlannerQueue:
                 if keeps_slack
                 else flight.state(),
             )
-            proposal = await propose(request)
+            proposal = await host.shares.counted(Share.BOOKINGS, propose(request))
             needs_s = _SLACK * (host.now() - asked_s)
             if self._lead.is_slow(planning_s) and not self._lead.is_slow(needs_s) and not was_held_up:
                 # It was its worker that was slow. Once is enough, since a later start may itself make a search quick.
@@ -279,12 +247,25 @@ class PlannerQueue:
             ):
                 if not is_repair:
                     return Refusal(Obstacle.OVERTAKEN, retry_after_s=planning_s)
-                self._right_of_way.append(over)
+                self.triage.claim_right_of_way(turn)
             elif is_new and (losses := losses + 1) == self._policy.max_tries // 2:
-                self._right_of_way.append(
-                    over
-                )  # It would otherwise lose its place to the jobs that came after it.
+                # It would otherwise lose its place to the jobs that came after it.
+                self.triage.claim_right_of_way(turn)
         raise Unavailable("the planners could not keep up")
+
+    async def _request(self, turn: Turn, make_request: MakeRequest, from_s: float) -> PlanRequest:
+        """A request that is slow to come keeps no worker meanwhile, since the shard that makes it may be frozen."""
+        host, coming = self._host, attempt(make_request(from_s))
+
+        def step_aside() -> None:
+            if not coming.done:
+                self.triage.step_aside(turn)
+
+        if not coming.done:
+            self._state.term.at(host, host.now() + self._state.wall(BEAT_WALL_S), step_aside)
+        request = await host.shares.counted(Share.BOOKINGS, coming)
+        await self.triage.resume(turn)
+        return request
 
     async def _wait_for_unsaved(self, change: PlanChange, last_s: float) -> None:
         """Wait, until `last_s` at most, for the writes that free room which `change` uses. It is lost otherwise."""
@@ -312,9 +293,3 @@ class PlannerQueue:
             return is_in_time and has_room and is_free and is_wanted() and self._committer.commit(change)
 
         return await self.holds.commit(unasked, commit)
-
-    def _note_turn(self, took_s: float) -> None:
-        """A turn that made no plan says nothing of the next, and one that waited out a fault says little."""
-        if took_s > self._state.wall(TICK_WALL_S):
-            took_wall_s = min(took_s / self._host.speed, LEADER_WALL_S)
-            self._turns_wall_s.append(took_wall_s)

@@ -70,8 +70,8 @@ class Repairs:
         async def request(from_s: float) -> PlanRequest:
             if not is_awaited():
                 raise Unavailable("the request has been withdrawn")
-            self._planners.triage.lend_turn_if_slow(reply := owner.ask(said.AskRepair(asked.key, from_s)))
-            return replace((await reply).requests[0], sources=await self._jobs.sources.of(job))
+            reply = await owner.ask(said.AskRepair(asked.key, from_s))
+            return replace(reply.requests[0], sources=await self._jobs.sources.of(job))
 
         job = self._jobs.saved[asked.key].live.job
         found = await self._planners.plan(

@@ -4,33 +4,38 @@
 - The other requests keep a share of the workers, so a mass failure slows admission and does not stop it.
   Urgent jobs have the first claim to that share.
 - Of new jobs of one priority, that whose client has asked for longest goes first, unless another's try is running out.
+  A sender who has half of the workers lets the other senders pass.
 - Plans for places near each other want the same links and processors. If they are made side by side, all but the first
   may be lost. So a repair waits while several such *rivals* are being planned, and one for another place goes ahead.
+- A request that keeps losing conflicts gets the *right of way*. Only repairs and dry runs are planned beside it.
 
 Every rank is a time in the queue, so no request waits for ever.
+
+Each plan also costs the sequencer time, and there may be more planners than it can serve. So a turn begins only within
+the bookings' share of the loop (`model/shares.py`). While that binds, repairs and the other requests take turns.
 """
 
 import math
 from bisect import insort
-from collections import Counter
-from collections.abc import Awaitable
+from collections import Counter, deque
 from dataclasses import dataclass, field
 from enum import IntEnum
 from functools import partial
 from itertools import islice
-from typing import Any
+from statistics import fmean
 
-from overfly.ground.sequencer.booking.throttle import Throttle
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.stream.changes import PlannersBehind
 from overfly.ground.workers import workers_wanted
 from overfly.model.future import Future
 from overfly.model.jobs.job import CAPTURE, Job
 from overfly.model.ports import SiteHost
-from overfly.model.timeouts import BEAT_WALL_S, SAMPLE_WALL_S, SILENT_WALL_S
+from overfly.model.shares import Share
+from overfly.model.timeouts import LEADER_WALL_S, SAMPLE_WALL_S, SILENT_WALL_S, TICK_WALL_S
 
 _LOOKED_AT = 64
 """So many of the first repairs are searched for one that has few rivals."""
+_TURNS_AVERAGED = 16
 
 
 class Priority(IntEnum):
@@ -52,7 +57,11 @@ class Turn:
     rank_s: float
     since_s: float
     """When its client began to ask."""
+    sender: str
+    """Whose new job it is, if it is one."""
     begun: Future[None] = field(default_factory=Future)
+    took_s: float = 0
+    """For how long it had kept a worker when it last stepped aside."""
 
     @property
     def is_repair(self) -> bool:
@@ -67,16 +76,31 @@ class Triage:
         self._repairs: list[Turn] = []
         self._others: list[Turn] = []
         """The turns that have not begun, by rank."""
-        self._running: set[Turn] = set()
+        self._running: dict[Turn, float] = {}
+        """Since when each turn that has a worker has had it, the oldest first."""
         self._rivals: set[Turn] = set()
         """The repairs that are running, but for slow ones, which would hold up their places for too long."""
-        self._throttle, self._lent = Throttle(host), 0
-        self._giving_way = 0
-        """How many new jobs have a turn, but give way to another. Repairs may use those turns meanwhile."""
+        self._right_of_way: list[Turn] = []
+        """Those who have claimed it. The first has it."""
+        self._asked_s: float | None = None
+        """Since when the next turn has waited for the bookings' share, if it does."""
+        self._was_repair = True
+        """Whether the latest turn to begin was a repair's."""
+        self._turns_wall_s = deque[float](maxlen=_TURNS_AVERAGED)
+        self._gaps_wall_s = deque([0.0], maxlen=_TURNS_AVERAGED)
+        """For how long the latest turns have waited for the bookings' share, each after the one before."""
 
     @property
     def at_once(self) -> int:
-        return int(min(max(self._policy.min_workers, self._host.planners.workers), self._throttle.most))
+        return max(self._policy.min_workers, self._host.planners.workers)
+
+    @property
+    def turn_wall_s(self) -> float:
+        """How long it takes until every worker has begun another turn, going by the latest and by those under way."""
+        is_full = len(self._running) >= self.at_once
+        kept_wall_s = (self._host.now() - max(self._running.values())) / self._host.speed if is_full else 0
+        begun_wall_s = self.at_once * fmean(self._gaps_wall_s)
+        return max(fmean(self._turns_wall_s or [SAMPLE_WALL_S]), kept_wall_s, begun_wall_s)
 
     @property
     def repairs(self) -> int:
@@ -93,71 +117,85 @@ class Triage:
         now_s = self._host.now()
         return now_s - min((turn.came_s for turn in (*self._repairs, *self._others)), default=now_s)
 
-    def queue(self, priority: Priority, job: Job, slack_s: float = 0, since_s: float = math.inf) -> Turn:
+    def queue(
+        self, priority: Priority, job: Job, slack_s: float = 0, since_s: float = math.inf, sender: str = ""
+    ) -> Turn:
         """Return a request's turn, which may have begun already. `slack_s` is how much time a repair has to spare."""
         policy, now_s = self._policy, self._host.now()
         delay_s = self._state.wall(policy.delays_wall_s[min(priority, Priority.DRY_RUN)])
         delay_s += policy.slack_share * min(slack_s, policy.ample_slack_s)
-        turn = Turn(priority, _place_of(job), now_s, now_s + delay_s, min(since_s, now_s))
-        insort(self._repairs if turn.is_repair else self._others, turn, key=lambda turn: turn.rank_s)
-        self._hand_out(turn)
+        turn = Turn(priority, _place_of(job), now_s, now_s + delay_s, min(since_s, now_s), sender)
+        self._enter(turn)
         return turn
 
+    def step_aside(self, turn: Turn) -> None:
+        """Free a request's worker while it waits for something else. It must `resume` before it asks one again."""
+        if turn in self._running:
+            turn.took_s += self._host.now() - self._running.pop(turn)
+            self._rivals.discard(turn)
+            self._hand_out()
+
+    def claim_right_of_way(self, turn: Turn) -> None:
+        self._right_of_way.append(turn)
+
+    def drop_right_of_way(self, turn: Turn) -> None:
+        if turn in self._right_of_way:
+            self._right_of_way = [other for other in self._right_of_way if other is not turn]
+            self._hand_out()
+
+    def give_way(self, turn: Turn) -> None:
+        """Step aside if another request has the right of way."""
+        if not self._may_go(turn):
+            self.step_aside(turn)
+
+    def _may_go(self, turn: Turn) -> bool:
+        is_spared = turn.priority in (Priority.REPAIR, Priority.DRY_RUN)
+        return is_spared or not self._right_of_way or self._right_of_way[0] is turn
+
+    def resume(self, turn: Turn) -> Future[None]:
+        """Wait for a worker at the head of the queue, unless the request has kept its own."""
+        if turn not in self._running:
+            turn.begun, turn.rank_s = Future(), turn.came_s
+            self._enter(turn)
+        return turn.begun
+
     def end(self, turn: Turn) -> None:
-        self._running.discard(turn)
-        self._rivals.discard(turn)
-        self._hand_out()
+        """A turn that made no plan says nothing of the next, and one that waited out a fault says little."""
+        self.drop_right_of_way(turn)
+        self.step_aside(turn)
+        if (took_wall_s := turn.took_s / self._host.speed) > TICK_WALL_S:
+            self._turns_wall_s.append(min(took_wall_s, LEADER_WALL_S))
 
-    def lend_turn_if_slow(self, reply: Future[Any]) -> None:
-        """Let others have the caller's turn, if it waits long for a shard's `reply`. That shard may be frozen.
+    def _enter(self, turn: Turn) -> None:
+        insort(self._repairs if turn.is_repair else self._others, turn, key=lambda turn: turn.rank_s)
+        if self._host.shares.is_idle and self._next() is turn:
+            self._begin(turn, waited_s=0)
+        else:
+            self._hand_out()
 
-        No turn is lent while the reply may lie unread here. The further behind, the more would otherwise be planned.
-        """
+    def _hand_out(self) -> None:
+        """Have the next turn begin within the bookings' share, if any may."""
+        if self._asked_s is None and self._next():
+            self._asked_s = self._host.now()
+            self._host.shares.add(Share.BOOKINGS, partial(self._begin_next, self._asked_s))
+        if self.is_behind != self._state.planners_are_behind:
+            self._state.publish(PlannersBehind(self.is_behind))
 
-        def take_back() -> None:
-            self._lent -= 1
+    def _begin_next(self, asked_s: float) -> None:
+        self._asked_s = None
+        if turn := self._next():
+            self._begin(turn, self._host.now() - asked_s)
 
-        def lend() -> None:
-            if not reply.done and self._state.stream_lag_s > self._state.wall(SAMPLE_WALL_S):
-                self.lend_turn_if_slow(reply)
-            elif not reply.done:
-                self._lent += 1
-                reply.when_done(take_back)
-                self._hand_out()
-
-        self._state.term.at(self._host, self._host.now() + self._state.wall(BEAT_WALL_S), lend)
-
-    async def lend_turn(self, until: Awaitable[None]) -> None:
-        """Let others have the caller's turn while it waits for something other than a worker."""
-        self._lent += 1
-        self._hand_out()
-        try:
-            await until
-        finally:
-            self._lent -= 1
-
-    async def give_way(self, until: Future[None]) -> None:
-        self._giving_way += 1
-        self._hand_out()
-        await until
-        self._giving_way -= 1
-
-    def _hand_out(self, own: Turn | None = None) -> None:
-        """Begin as many turns as may be. Only the caller's `own` begins within this call."""
+    def _begin(self, turn: Turn, waited_s: float) -> None:
         host, state = self._host, self._state
-        self._throttle.adjust(len(self._running), is_overloaded=state.is_overloaded)
-        while turn := self._next():
-            (self._repairs if turn.is_repair else self._others).remove(turn)
-            self._running.add(turn)
-            if turn.is_repair:
-                self._rivals.add(turn)
-                state.term.at(host, host.now() + state.wall(SILENT_WALL_S), partial(self._note_slow, turn))
-            if turn is own:
-                turn.begun.resolve(None)
-            else:
-                host.at(host.now(), partial(turn.begun.resolve, None))
-        if self.is_behind != state.planners_are_behind:
-            state.publish(PlannersBehind(self.is_behind))
+        (self._repairs if turn.is_repair else self._others).remove(turn)
+        self._running[turn], self._was_repair = host.now(), turn.is_repair
+        self._gaps_wall_s.append(min(waited_s / host.speed, SILENT_WALL_S))
+        if turn.is_repair:
+            self._rivals.add(turn)
+            state.term.at(host, host.now() + state.wall(SILENT_WALL_S), partial(self._note_slow, turn))
+        self._hand_out()
+        turn.begun.resolve(None)
 
     def _note_slow(self, turn: Turn) -> None:
         if turn in self._rivals:
@@ -165,25 +203,29 @@ class Triage:
             self._hand_out()
 
     def _next(self) -> Turn | None:
-        if (free := self.at_once + self._lent - len(self._running)) + self._giving_way <= 0:
+        if (free := self.at_once - len(self._running)) <= 0:
             return None
-        other = self._senior(self._others[0]) if self._others and free > 0 else None
+        others = list(filter(self._may_go, self._others)) if self._right_of_way else self._others
         running, kept = (
             Counter(turn.priority for turn in self._running),
             self._policy.admission_share * self.at_once,
         )
-        urgent = next((turn for turn in self._others if turn.priority == Priority.URGENT), None)
-        if other and urgent and running[Priority.URGENT] < kept:
-            return self._senior(urgent)
-        if other and running.total() - running[Priority.REPAIR] < kept:
+        urgent = next((turn for turn in others if turn.priority == Priority.URGENT), None)
+        is_urgent = urgent is not None and running[Priority.URGENT] < kept
+        other = self._senior(urgent if urgent and is_urgent else others[0], others) if others else None
+        has_claim = is_urgent or running.total() - running[Priority.REPAIR] < kept
+        if other and has_claim and (self._was_repair or free == 1):
             return other
         return next(filter(self._has_few_rivals, islice(self._repairs, _LOOKED_AT)), other)
 
-    def _senior(self, first: Turn) -> Turn:
+    def _senior(self, first: Turn, others: list[Turn]) -> Turn:
         """Return who goes in place of the `first` by rank."""
-        if self._host.now() > first.came_s + self._state.wall(self._policy.wait_wall_s):
-            return first
-        return min((it for it in self._others if it.priority == first.priority), key=lambda it: it.since_s)
+        peers = [turn for turn in others if turn.priority == first.priority]
+        if 2 * sum(turn.sender == first.sender for turn in self._running) >= self.at_once:
+            peers = [turn for turn in peers if turn.sender != first.sender] or peers
+        if self._host.now() > peers[0].came_s + self._state.wall(self._policy.wait_wall_s):
+            return peers[0]
+        return min(peers, key=lambda turn: turn.since_s)
 
     def _has_few_rivals(self, turn: Turn) -> bool:
         return (

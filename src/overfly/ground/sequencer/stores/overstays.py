@@ -24,8 +24,7 @@ from overfly.ground.sequencer.live_jobs import SavedJob
 from overfly.ground.sequencer.sharding.shards import Shards
 from overfly.model.jobs.history import REPAIRS
 from overfly.model.jobs.plan import Reservations
-from overfly.model.ports import Clock, sleep
-from overfly.model.timeouts import REST_WALL_S
+from overfly.model.shares import Share, Shares
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import STORE
 from overfly.resources.ledger import Ledger
@@ -33,7 +32,7 @@ from overfly.resources.ledger import Ledger
 _MOST_TAKERS = 3
 """A crowded store has data of dozens of repaired jobs. Only so many of them are named, those that take the most."""
 _JOBS_IN_A_TURN = 200
-"""The review rests each time that it has looked at so many jobs' data in stores."""
+"""The review waits for its share of the loop each time that it has looked at so many jobs' data in stores."""
 
 
 class _Room(NamedTuple):
@@ -58,7 +57,7 @@ class Overstays:
         self._excess_mb: dict[str, float] = {}
         """For each satellite whose spare storage is too small for what has overstayed there, by how much."""
 
-    async def review(self, clock: Clock) -> dict[str, float]:
+    async def review(self, shares: Shares) -> dict[str, float]:
         """Hold the plans against the stores' latest reports. Return each satellite's excess, in MB."""
         state, fleet = self._state, self._state.fleet
         self._jobs = self._under_way()
@@ -81,7 +80,7 @@ class Overstays:
                     self._displace(node, unbooked_mb, until_s)
             if (looked_at := looked_at + len(held)) > _JOBS_IN_A_TURN:
                 looked_at = 0
-                await sleep(clock, state.wall(REST_WALL_S))
+                await shares.turn(Share.REVIEWS)
                 self._jobs = self._under_way()
         return self._excess_mb
 

@@ -38,7 +38,8 @@ from overfly.model.messaging.messages import (
     EndJobs,
     Telemetry,
 )
-from overfly.model.ports import Clock, SiteHost, sleep
+from overfly.model.ports import SiteHost, sleep
+from overfly.model.shares import Share, Shares
 from overfly.resources import timelines as tl
 from overfly.resources.timelines import Rows
 
@@ -143,16 +144,17 @@ class Vacating:
         parts = rows[is_there & (rows[:, tl.FLAGS] & tl.UNTIL_JOB_ENDS > 0), tl.PARTS].sum()
         return float(parts / self._ledger.resources.parts_per_mb[number])
 
-    async def watch(self, review_overstays: Callable[[Clock], Awaitable[dict[str, float]]]) -> None:
+    async def watch(self, review_overstays: Callable[[Shares], Awaitable[dict[str, float]]]) -> None:
         """For as long as this site leads, free the storage that has been vacated and ask about the rest."""
         while self._state.term.is_open:
             await sleep(self._host, self._state.fleet.policy.transfers.vacate_check_s)
+            await self._host.shares.turn(Share.REVIEWS)
             lefts = {key: self._left(key, old) for key, old in self._jobs.items()}
             changed = [key for key, left in lefts.items() if left is not self._jobs[key] or left.is_empty]
             self._ask(lefts.items())
             for first in range(0, len(changed), JOBS_PER_WRITE):
                 await self._free({key: lefts[key] for key in changed[first : first + JOBS_PER_WRITE]})
-            await self._loans.review(await review_overstays(self._host))
+            await self._loans.review(await review_overstays(self._host.shares))
 
     def _unvacated(self, reservations: Reservations, last_uses_s: dict[str, float], era: Era) -> _Unvacated:
         """Return the part of a job's `reservations` that can outlast its plan."""

@@ -73,6 +73,22 @@ def test_a_callback_that_raises_is_reported_and_stops_no_other() -> None:
     uvloop.run(scenario())
 
 
+def test_a_rest_ends_with_a_timer_once_it_may_or_else_by_itself() -> None:
+    async def scenario() -> None:
+        clock = MissionClock(100)
+        clock.run()
+        for least_wall_s in (0, 600):
+            resting = asyncio.create_task(clock.rest(least_wall_s, 1200))
+            await reach(clock, clock.now() + 1)
+            await reach(clock, clock.now() + 1)
+            assert resting.done() == (least_wall_s == 0)
+        resting.cancel()
+        await asyncio.wait([resting])
+        await asyncio.wait_for(clock.rest(0, 0.01), 60)
+
+    uvloop.run(scenario())
+
+
 def test_slowing_and_stopping_move_time_on_without_a_jump_back(tmp_path: Path) -> None:
     async def scenario() -> None:
         launcher = MissionClock.create(tmp_path / "clock", 1000, start_s=0)

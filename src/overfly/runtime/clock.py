@@ -95,6 +95,9 @@ class MissionClock:
         self._order = itertools.count()
         self._alarm: asyncio.Handle | None = None
         self._alarm_s = math.inf
+        self._rested: asyncio.Future[None]
+        self._rested_wall_s = math.inf
+        """From this monotonic time on, any timer ends the present `rest`."""
         self._tolerance_s = math.inf
         self._on_late: Callable[[float], None] | None = None
 
@@ -178,7 +181,12 @@ class MissionClock:
         return self._full_speed
 
     def now(self) -> float:
-        now_s = self._read()
+        # The leases are read before the rate, since `renew` writes them in the other order.
+        if (wall_s := time.monotonic()) > self._leased_wall_s:
+            wall_s = self._within_lease(wall_s)
+        # This is `_at_wall`, without a call. A satellite reads the clock for a twentieth of its time.
+        change_wall_s, change_s, before, after = self._rates[self._page[_IN_FORCE]]()
+        now_s = change_s + (wall_s - change_wall_s) * (after if wall_s > change_wall_s else before)
         if now_s - self._latest_s > self._min_gap_s:
             self._cross_gap(now_s)
         elif now_s > self._latest_s:
@@ -200,9 +208,24 @@ class MissionClock:
 
     def at(self, time_s: float, callback: Callable[[], None]) -> None:
         if time_s < math.inf:
-            heapq.heappush(self._timers, (time_s, next(self._order), max(time_s, self.now()), callback))
+            now_s = self.now()
+            heapq.heappush(self._timers, (time_s, next(self._order), max(time_s, now_s), callback))
             if time_s < self._alarm_s:
-                self._set_alarm()
+                self._set_alarm(now_s)
+
+    async def rest(self, least_wall_s: float, most_wall_s: float) -> None:
+        """Sleep for `most_wall_s`, or until a timer wakes the process anyway once `least_wall_s` have passed.
+
+        Only one task may rest at a time.
+        """
+        loop = asyncio.get_running_loop()
+        self._rested, self._rested_wall_s = loop.create_future(), time.monotonic() + least_wall_s
+        latest = loop.call_later(most_wall_s, self._end_rest)
+        try:
+            await self._rested
+        finally:
+            self._rested_wall_s = math.inf
+            latest.cancel()
 
     def watch(self, tolerance_s: float, on_late: Callable[[float], None]) -> None:
         """Call `on_late` with a timer's due time whenever that timer is about to fire more than `tolerance_s` late.
@@ -211,12 +234,9 @@ class MissionClock:
         """
         self._tolerance_s, self._on_late = tolerance_s, on_late
 
-    def _read(self) -> float:
-        # The leases are read before the rate, since `renew` writes them in the other order.
-        if (wall_s := time.monotonic()) > self._leased_wall_s:
-            self._leased_wall_s = min(self._lease_wall_s(), wall_s + SILENT_WALL_S)
-            wall_s = min(wall_s, self._leased_wall_s)
-        return self._at_wall(wall_s)
+    def _within_lease(self, wall_s: float) -> float:
+        self._leased_wall_s = min(self._lease_wall_s(), wall_s + SILENT_WALL_S)
+        return min(wall_s, self._leased_wall_s)
 
     def _at_wall(self, wall_s: float) -> float:
         change_wall_s, change_s, before, after = self._rates[self._page[_IN_FORCE]]()
@@ -240,7 +260,7 @@ class MissionClock:
     def _cross_gap(self, now_s: float) -> None:
         if stopped := signal.sigtimedwait(_CONTINUED, 0):
             # The process may have been paused after `now_s` was read, so read the clock again.
-            now_s = self._woken_s = max(now_s, self._read())
+            now_s = self._woken_s = max(now_s, self._at_wall(self._within_lease(time.monotonic())))
         if stopped or now_s - self._latest_s > self._max_gap_s:
             self._frozen_s += now_s - self._latest_s
         self._latest_s = now_s
@@ -254,12 +274,12 @@ class MissionClock:
         _RATE.pack_into(self._page, _HEAD.size + spare * _RATE.size, change_wall_s, change_s, before, after)
         self._page[_IN_FORCE] = spare
 
-    def _set_alarm(self) -> None:
+    def _set_alarm(self, now_s: float) -> None:
         if self._alarm is not None:
             self._alarm.cancel()
         loop = asyncio.get_running_loop()
         self._alarm_s = self._timers[0][0]
-        ahead_s = self._alarm_s - self.now()
+        ahead_s = self._alarm_s - now_s
         if ahead_s <= 0:
             self._alarm = loop.call_soon(self._fire)
             return
@@ -284,7 +304,13 @@ class MissionClock:
             since_wall_s, ahead_s = until_wall_s, ahead_s - passed_s
         return since_wall_s + ahead_s / self._full_speed
 
+    def _end_rest(self) -> None:
+        if not self._rested.done():
+            self._rested.set_result(None)
+
     def _fire(self) -> None:
+        if time.monotonic() >= self._rested_wall_s:
+            self._end_rest()
         # Timers set from here on wait for the loop's next turn, so that sockets are never starved.
         self._alarm, self._alarm_s = None, -math.inf
         now_s, newest = self.now(), next(self._order)
@@ -298,4 +324,4 @@ class MissionClock:
         finally:
             self._alarm_s = math.inf
             if timers:
-                self._set_alarm()
+                self._set_alarm(self.now())

@@ -81,6 +81,8 @@ SATELLITE_SCRUB_WALL_S = 20.0
 
 Stations do so more often, every `SCRUB_WALL_S`. Satellites are many, and keep no data for long.
 """
+_SATELLITE_SLACK_WALL_S = ROUND_WALL_S / 5
+"""A satellite does its upkeep up to so much sooner or later, if a timer wakes it then anyway."""
 
 
 class NodeProcess:
@@ -94,6 +96,7 @@ class NodeProcess:
         self._deployment = deployment = replace(deployment, fleet=self._fleet)
         self._name = name
         self._contacts = contacts
+        self._slack_wall_s = 0 if self._fleet.is_station(name) else _SATELLITE_SLACK_WALL_S
         self._stats = NodeStats(deployment.folders.stats, deployment.fleet)
 
     def run(self, planner: Proposer, *, founding: bool) -> None:
@@ -261,7 +264,7 @@ class NodeProcess:
 
     async def _start(self, host: ProcessHost, core: SatelliteCore | StationCore) -> None:
         name = self._name
-        host.clock.notice_freezes(ROUND_WALL_S)
+        host.clock.notice_freezes(ROUND_WALL_S + self._slack_wall_s)
         count, on_ground = partial(self._count, Stat.LAGS), self._fleet.is_station(name)
         settings, has_slots = self._fleet.settings, name in self._fleet.working_stations
         OverrunWatch(
@@ -302,7 +305,7 @@ class NodeProcess:
         scrub_wall_s = SCRUB_WALL_S if self._fleet.is_station(name) else SATELLITE_SCRUB_WALL_S
         # Stagger the nodes' scrubs by their index, since a scrub syncs the disk and many nodes may share one device.
         for beat in itertools.count(self._fleet.index[name]):
-            await asyncio.sleep(ROUND_WALL_S)
+            await host.clock.rest(ROUND_WALL_S - self._slack_wall_s, ROUND_WALL_S + self._slack_wall_s)
             if name in self._fleet.sites:
                 host.clock.extend(self._fleet.sites.index(name))
             host.follow_world()

@@ -468,3 +468,29 @@ def test_the_work_for_each_piece_does_not_grow_with_the_queue(case: str) -> None
         return steps["call"] + steps["c_call"]
 
     assert steps_for(800) < 4.4 * steps_for(200)
+
+
+@given(
+    st.lists(st.tuples(st.floats(0, 0.3), st.integers(0, 300_000)), max_size=30),
+    st.sampled_from([0.5, 1, 1.2]),
+)
+def test_to_let_a_small_bundle_by_changes_nothing_that_leaves(
+    offers: list[tuple[float, int]], rate_factor: float
+) -> None:
+    """Each offer has its time since the last, and its size. Size 0 stands for a piece."""
+
+    def leaving(may_let_by: bool) -> list[object]:
+        link, now_s, left = Pacer(FLEET, A, Contact(B, 0, 3, 80), rate_factor), 0.0, list[object]()
+        for number, (gap_s, size_bytes) in enumerate(offers):
+            now_s, bundle = now_s + gap_s, control_bundle(bytes([number]))
+            if not size_bytes:
+                link.offer_data_bundle(data_bundle(number, size_mb=1), now_s)
+            elif may_let_by and link.lets_by(size_bytes, now_s, 0.01):
+                left.append(([bundle], None, link.next_s()))
+                continue
+            else:
+                link.offer_control(bundle, size_bytes, now_s)
+            left.append((crossed := link.take(now_s, 0.01), link.timed(crossed), link.next_s()))
+        return [*left, link.unsent()]
+
+    assert leaving(True) == leaving(False)

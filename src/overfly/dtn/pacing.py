@@ -109,6 +109,20 @@ class Pacer:
                 self._give_up(self._on_air[-1], self._on_air[2], self._ends_s)
                 self._start_next(self._control_free_s)
 
+    def lets_by(self, size_bytes: int, now_s: float, burst_s: float) -> bool:
+        """Give a control bundle or a signal its airtime, and return True, if `take` would return it alone and at once.
+
+        The first bundle of a contact must be offered, since it is `timed`.
+        """
+        free_s = max(now_s, self._control_free_s) + size_bytes / self._control_bytes_per_s
+        is_plain = (
+            not self._control and self._on_air is None and self._untimed is None and self._rate_factor >= 1
+        )
+        if is_plain and free_s <= min(now_s + burst_s, self._closes_s):
+            self._control_free_s = free_s
+            return True
+        return False
+
     def offer_data_bundle(self, data_bundle: DataBundle, now_s: float) -> None:
         assert self._data_mb_per_s > 0, "job data never goes up from a station"
         self._watch.offered(data_bundle)

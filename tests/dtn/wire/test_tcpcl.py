@@ -64,6 +64,25 @@ def test_bundles_arrive_whole_however_the_stream_is_cut(bundles: list[bytes], st
     assert hear(caller, say(called)) == [Acknowledged(transfer, whole=True) for transfer in transfers]
 
 
+@given(st.lists(st.binary(max_size=30), min_size=1, max_size=3), st.integers(0, 200), st.integers(0, 255))
+def test_a_stream_that_comes_at_once_is_read_as_it_is_byte_by_byte(
+    bundles: list[bytes], place: int, change: int
+) -> None:
+    stream = bytearray(b"".join(Segment(START | END, n, bundle).pack() for n, bundle in enumerate(bundles)))
+    stream[place % len(stream)] ^= change
+
+    def heard(step: int) -> tuple[list[Event], State, bytes]:
+        session, events = opened()[1], list[Event]()
+        with suppress(WireError):
+            for at in range(0, len(stream), step):
+                session.receive_data(bytes(stream[at : at + step]))
+                while event := session.next_event():
+                    events.append(event)
+        return events, session.state, say(session)
+
+    assert heard(len(stream)) == heard(1)
+
+
 def test_a_caller_is_not_heard_until_it_is_admitted() -> None:
     called = Session("dtn://b/", MRU, active=False)
     eager = HEADER + Init(100, MRU, "dtn://a/").pack() + Segment(START | END, 0, b"x").pack()

@@ -235,6 +235,19 @@ async def test_the_shortest_stall_for_which_a_peer_hangs_up_is_noticed_by_an_idl
     assert a.transcript == [(10, "up"), (50, "down")]
 
 
+@on_bench((10, 400))
+async def test_on_a_fast_clock_that_stall_is_noticed_whenever_it_begins(bench: Bench) -> None:
+    bench.clock.speed, bench.windows.spans = 120, [(400 * n + 10, 400 * n + 390) for n in range(9)]
+    a = await bench.node(A)
+    for number, (start_s, _) in enumerate(bench.windows.spans):
+        b = await bench.node(B)
+        await bench.run_to(start_s + 100 + 3 * number)
+        bench.clock.now_s += 30.05
+        b.radio.close()
+        await bench.run_to(start_s + 385)
+    assert [what for _, what in a.transcript] == 9 * ["up", "down"]
+
+
 @on_bench((10, 200))
 async def test_a_stalled_process_reads_its_sockets_before_blaming_anyone(bench: Bench) -> None:
     a, _ = await bench.pair()

@@ -115,6 +115,9 @@ class Reject(Struct, gc=False):
 Message = Init | SegmentHead | Ack | Refuse | Keepalive | Term | Reject
 
 _INIT = struct.Struct("!BHQQH")
+_WHOLE = struct.Struct("!HQIQ")
+_WHOLE_START = Type.XFER_SEGMENT << 8 | START | END
+"""The head of a segment that is a whole transfer and has no extension items, and the first two bytes of it."""
 _SEGMENT = struct.Struct("!BBQ")
 _ACK = struct.Struct("!BBQQ")
 _PAIR = struct.Struct("!BBB")
@@ -128,6 +131,21 @@ _FIXED: dict[int, tuple[struct.Struct, type[Message]]] = {
     Type.SESS_TERM: (_PAIR, Term),
     Type.MSG_REJECT: (_PAIR, Reject),
 }
+
+
+def pack_whole(transfer: int, bundle: bytes) -> bytes:
+    """Return the one segment of a short transfer."""
+    return _WHOLE.pack(_WHOLE_START, transfer, 0, len(bundle)) + bundle
+
+
+def first_whole(buffer: memoryview) -> tuple[int, bytes, int] | None:
+    """If `buffer` starts with all that `pack_whole` wrote, return the transfer, its bundle and the segment's size."""
+    if len(buffer) < _WHOLE.size:
+        return None
+    start, transfer, items, length = _WHOLE.unpack_from(buffer)
+    if start != _WHOLE_START or items or length > SEGMENT_MRU or (end := _WHOLE.size + length) > len(buffer):
+        return None
+    return transfer, bytes(buffer[_WHOLE.size : end]), end
 
 
 def first_message(buffer: memoryview) -> tuple[Message, int] | None:

@@ -118,6 +118,10 @@ class Session:
             self._inbox = memoryview(b"".join((self._inbox, data)) if self._inbox else data)
 
     def next_event(self) -> Event | None:
+        if not self._inbox:
+            return None
+        if self._arriving is None and self.state is State.OPEN and (received := self._on_whole()):
+            return received
         try:
             if self.state is State.HEADERS:
                 self._on_header()
@@ -182,7 +186,9 @@ class Session:
 
     def data_to_send(self) -> bytes:
         """Return the bytes to write next: at most one segment, so that the caller can stop at a full socket."""
-        if self._leaving:
+        if self._leaving and len(self._leaving[0][1]) <= min(_SEGMENT_BYTES, self._theirs.segment_mru):
+            self._outbox.append(messages.pack_whole(*self._leaving.popleft()))
+        elif self._leaving:
             transfer, bundle = self._leaving[0]
             start = self._left_bytes
             end = start + min(_SEGMENT_BYTES, self._theirs.segment_mru)
@@ -222,10 +228,10 @@ class Session:
 
     def _on_message(self, message: messages.Message) -> Event | None:
         match message:
-            case SegmentHead():
-                return self._on_segment(message)
             case Ack():
                 return self._on_ack(message)
+            case SegmentHead():
+                return self._on_segment(message)
             case Init():
                 if message.segment_mru < _MIN_SEGMENT_MRU:
                     raise WireError(f"SESS_INIT: a segment MRU of {message.segment_mru} is too small")
@@ -239,6 +245,17 @@ class Session:
                 # Only custody may refuse a bundle. Ending the session returns every bundle in flight to the core.
                 raise WireError(f"TCPCL: the peer answered {message}")
         return None
+
+    def _on_whole(self) -> Received | None:
+        """Take a bundle that has come all at once, in one segment, as nearly all do. Anything unusual is left."""
+        if (whole := messages.first_whole(self._inbox)) is None:
+            return None
+        transfer, bundle, size = whole
+        if len(bundle) > self._ours.transfer_mru or len(self._outbox) > _MAX_UNSENT:
+            return None
+        self._inbox = self._inbox[size:] or _NOTHING
+        self._outbox.append(Ack(START | END, transfer, len(bundle)).pack())
+        return Received(bundle)
 
     def _on_segment(self, segment: SegmentHead) -> Received | None:
         if self._arriving != (None if segment.flags & START else segment.transfer):

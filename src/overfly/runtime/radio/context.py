@@ -1,6 +1,7 @@
 """What the links of one radio share: the node, the timeouts, and the ways to report a problem."""
 
 import asyncio
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import ParamSpec
@@ -43,12 +44,14 @@ class Timeouts:
         self.up_within_s = max(15.0, 0.12 * speed)
         self.hail_after_s = self.up_within_s / 3
         self.ack_within_s = max(20.0, 0.25 * speed)
+        self.quiet_s = (math.floor(self.ack_within_s / self.round_s + 1e-9) - 1) * self.round_s
+        """The longest time between two rounds. Any stall for which a peer hangs up makes one of them late."""
         self.recheck_s = 5 * TICK_WALL_S * speed
         self.burst_s = TICK_WALL_S * speed
 
     def check_in(self) -> float:
-        if self._clock.speed > self._speed:  # The radio was started while the clock was slowed.
-            self._fit(self._clock.speed)
+        if (speed := self._clock.speed) > self._speed:  # The radio was started while the clock was slowed.
+            self._fit(speed)
         now_s = self._clock.now()
         if now_s - max(self.round_due_s, self._awake_s) > self.round_s:
             self._awake_s, self._stalled = now_s, True

@@ -14,6 +14,7 @@
 import asyncio
 import math
 from collections import deque
+from collections.abc import Callable
 from enum import Enum, auto
 from functools import cached_property, partial
 
@@ -106,8 +107,9 @@ class Link:
 
     @property
     def is_waiting(self) -> bool:
-        """Whether the peer has yet to open the session, or to acknowledge a bundle."""
-        is_opening = self.phase is Phase.WAITING and self.role is not Role.LISTENS
+        """Whether this end has to call its peer again, or may have to report its silence."""
+        calls = self.role in (Role.CALLS, Role.HAILS)
+        is_opening = self.phase is Phase.WAITING and (calls or not self._reported)
         return not self._cancelled and (is_opening or bool(self._in_flight))
 
     @property
@@ -120,6 +122,11 @@ class Link:
     @property
     def _as_told(self) -> Contact:
         return replace(self.contact, is_hail=True) if self._is_hail else self.contact
+
+    @cached_property
+    def _dark(self) -> Callable[[], int]:
+        """Tells whether either end is blacked out."""
+        return self._radio.link_faults.blackout_of(self._radio.name, self.contact.peer)
 
     @cached_property
     def _backlog(self) -> BacklogWatch:
@@ -169,17 +176,19 @@ class Link:
         if self.phase is Phase.UP:
             tell(self._radio.core.link_up, self._as_told)
 
-    def watch(self) -> None:
-        """Check for a blackout or a silent peer, and reconnect if needed. The radio calls this in each round."""
+    def watch(self) -> bool:
+        """Check for a blackout or a silent peer, and reconnect if needed. Return whether the next round is needed."""
         if self._connection is not None and self._dark():
             self._lose(broken=True)
-        self._catch_up()
-        if self.phase is Phase.UP and not self._in_flight:
-            return
+        if self._in_flight:
+            self._catch_up()
+        if not self._in_flight and self.phase is not Phase.WAITING:
+            return False
         self.dial()
         if (left_s := self._time_left_s()) < self._timeouts.round_s:
             # The answer may be waiting in a socket, so let the loop read before timing out.
             self._clock.at(self._clock.now() + max(0, left_s) + self._timeouts.recheck_s, self._time_out)
+        return self.is_waiting
 
     def transmit(self, bundle: Bundle) -> None:
         self._allow_for_pause()
@@ -194,9 +203,12 @@ class Link:
         elif (
             self._encoded_bytes < WAITING_BYTES // 2
         ):  # Each is in memory twice. Its sender repeats one that is lost.
-            self._encoded.append(self._radio.codec.encode(bundle, peer, now_s))
-            self._encoded_bytes += len(self._encoded[-1])
-            self._pacer.offer_control(bundle, len(self._encoded[-1]), now_s)
+            data = self._radio.codec.encode(bundle, peer, now_s)
+            if self._send_at_once(bundle, data, now_s):
+                return
+            self._encoded.append(data)
+            self._encoded_bytes += len(data)
+            self._pacer.offer_control(bundle, len(data), now_s)
         self._send()
 
     def finish(self) -> None:
@@ -298,6 +310,38 @@ class Link:
                         self._backlog.came(bundle.piece.output.job, self._radio.codec.created_s(data))
                     tell(self._radio.core.receive, self.contact.peer, bundle)
 
+    def _send_at_once(self, bundle: ControlBundle | CustodySignal, data: bytes, now_s: float) -> bool:
+        """Write a bundle that no queue would hold back, as is true of nearly all small ones. Return whether it was."""
+        if self._in_flight:
+            self._catch_up()
+        connection = self._connection
+        if (
+            self.phase is not Phase.UP
+            or connection is None
+            or connection.full
+            or self._encoded
+            or self._dark()
+        ):
+            return False
+        if not (
+            isinstance(self._pacer, Pacer) and self._pacer.lets_by(len(data), now_s, self._timeouts.burst_s)
+        ):
+            return False
+        self._write(connection, bundle, data, now_s)
+        return True
+
+    def _write(self, connection: Connection, bundle: Bundle, data: bytes, now_s: float) -> None:
+        try:
+            transfer = connection.send_bundle(data)
+        except WireError as error:
+            self._in_flight[_NOT_SENT] = bundle
+            self.on_lost(connection, error)
+            return
+        if not self._in_flight:
+            self._silent_since_s = now_s
+        self._in_flight[transfer] = bundle
+        connection.flush()
+
     def _send(self) -> None:
         connection, now_s = self._connection, self._clock.now()
         if connection is None or self.phase is not Phase.UP or now_s >= self.contact.end_s:
@@ -317,17 +361,8 @@ class Link:
             self._catch_up()  # The peer's silence is counted from the first bundle that it has not acknowledged.
         while self._has_due and self.phase is Phase.UP and not connection.full and self.may_write():
             bundle, data, uncounted_bytes = self._next_due()
-            try:
-                transfer = connection.send_bundle(data)
-            except WireError as error:
-                self._in_flight[_NOT_SENT] = bundle
-                self.on_lost(connection, error)
-                return
-            if not self._in_flight:
-                self._silent_since_s = now_s
-            self._in_flight[transfer] = bundle
             self._control_bytes -= uncounted_bytes
-            connection.flush()
+            self._write(connection, bundle, data, now_s)
         if (next_s := self._pacer.next_s()) < self._alarm_s:
             self._alarm_s = next_s
             self._clock.at(next_s, self._on_alarm)
@@ -412,6 +447,3 @@ class Link:
 
     def _is_missed(self) -> bool:
         return self._radio.link_faults.strike(self._radio.name, self.contact.peer)
-
-    def _dark(self) -> bool:
-        return self._radio.link_faults.is_cut(self._radio.name, self.contact.peer)

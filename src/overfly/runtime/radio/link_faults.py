@@ -34,7 +34,6 @@ class LinkFaults:
             make_room(file, size)
             self._flags = memoryview(mmap.mmap(file.fileno(), size)).cast("i")
             status = os.fstat(file.fileno())
-        self._blackouts = self._flags[_BLACKOUT::_FLAGS]
         self._bells = f"\0overfly/{status.st_dev}/{status.st_ino}/"
 
     def set_blackout(self, node: str, on: bool) -> None:
@@ -51,8 +50,12 @@ class LinkFaults:
 
     def is_cut(self, a: str, b: str) -> bool:
         """Return whether either node is blacked out, so that a contact between them carries nothing."""
-        one, other = self._number(a), self._number(b)
-        return bool(self._blackouts[one] or self._blackouts[other])
+        return bool(self.blackout_of(a, b)())
+
+    def blackout_of(self, a: str, b: str) -> Callable[[], int]:
+        """Return `is_cut` for these two nodes. A link asks it several times for each bundle."""
+        one, other, flags = self._slot(a, _BLACKOUT), self._slot(b, _BLACKOUT), self._flags
+        return lambda: flags[one] or flags[other]
 
     def arm_miss(self, node: str) -> None:
         """Make the node miss the next contact on which job data is offered."""

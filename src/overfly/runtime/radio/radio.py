@@ -5,7 +5,7 @@ for. It accepts a connection only from a node with which it has a contact now, o
 of the plan. `link.py` handles what happens within one contact.
 
 The radio looks for blackouts and silent peers in *rounds*. To wake a process costs more than to do most of its work, so
-it skips some of them while it waits for no peer.
+while it waits for no peer it makes only as many as it needs to notice a stall of its own: see `Timeouts.quiet_s`.
 """
 
 import asyncio
@@ -44,8 +44,6 @@ MAX_CALLERS = 128
 """The most incoming connections that may still be unauthenticated. Beyond this, the oldest is dropped."""
 
 _READ_AHEAD_S = 300
-_QUIET_ROUNDS = 3
-"""A radio that waits for no peer makes one round in so many. It still notices each stall for which a peer hangs up."""
 
 
 class Contacts(Protocol):
@@ -161,6 +159,8 @@ class Radio:
         for link in self._links:
             if _is_part_of(link.contact, contact):
                 link.resume()
+                if link.contact.start_s <= self._clock.now():
+                    self._skip_no_round()
 
     def follow_new_orbits(self, from_s: float = 0) -> None:
         """Trim or drop each contact that has been pointed for, as the plan now has it.
@@ -241,19 +241,23 @@ class Radio:
         if self._server is None or (now_s := timeouts.check_in()) < timeouts.round_due_s:
             return
         timeouts.round_due_s = now_s + timeouts.round_s
-        if self._read_to_s < now_s + 2 * _QUIET_ROUNDS * timeouts.round_s:
+        if self._read_to_s < now_s + 2 * timeouts.quiet_s:
             self._read_plan()
-        is_waiting = False
+        needs_round = False
         for link in self._links:
             if link.contact.start_s > now_s:
                 break
-            link.watch()
-            is_waiting = is_waiting or link.is_waiting
+            needs_round |= link.watch()
+        if self._callers:
+            self._drop_silent_callers()
+        self._set_round(now_s + (timeouts.round_s if needs_round or self._callers else timeouts.quiet_s))
+
+    def _drop_silent_callers(self) -> None:
+        timeouts = self._context.timeouts
         for connection, called_s in list(self._callers.items()):
             if timeouts.waited_s(called_s) > timeouts.ack_within_s:
                 connection.cut()
                 del self._callers[connection]
-        self._set_round(now_s + timeouts.round_s * (1 if is_waiting or self._callers else _QUIET_ROUNDS))
 
     def _read_plan(self, *, under_way: bool = False) -> None:
         """Point for each of this node's next contacts in the standing plan.
@@ -262,7 +266,7 @@ class Radio:
         the node was paused. With `under_way`, contacts that have already begun are included.
         """
         clock, timeouts = self._clock, self._context.timeouts
-        ahead_s = 2 * _QUIET_ROUNDS * timeouts.round_s + _READ_AHEAD_S
+        ahead_s = 2 * timeouts.quiet_s + _READ_AHEAD_S
         from_s, self._read_to_s = self._read_to_s, clock.now() + ahead_s
         for contact in self._contacts.of(self._name, from_s, self._read_to_s):
             new = contact.end_s > from_s if under_way else contact.start_s >= from_s

@@ -1,0 +1,65 @@
+"""How often a radio wakes its process, which costs more than most of what it then does.
+
+`journal/wake-ups.md` has the prices. Raise a budget only together with a measurement on real processes.
+"""
+
+import random
+from collections.abc import Callable
+from functools import partial
+from unittest import mock
+
+from overfly.model.messaging.bundles import Bundle, CustodySignal, DataBundle
+from overfly.model.timeouts import TICK_WALL_S
+from overfly.runtime.radio.connection import Connection
+from tests.dtn.samples import A, B, control_bundle, data_bundle
+from tests.runtime.radio.bench import Bench, Listener, on_bench
+
+HOUR = [(120 * number + 10, 120 * number + 125) for number in range(30)]
+"""A satellite of the main job has as many contacts in an hour, and about one job."""
+CONTROL_BUNDLES, PIECES = 165, 50
+"""What it is sent in that time."""
+
+
+async def wake_ups_of_a(bench: Bench, control_bundles: int, pieces: int) -> int:
+    """Play the hour at speed 120, with so many bundles each way. Count the ticks in which the loop calls A's radio."""
+    clock, woken, draw = bench.clock, set[float](), random.Random(1)
+    clock.speed = 120
+
+    def wake(callback: Callable[..., None], *args: object) -> None:
+        woken.add(clock.now() // (TICK_WALL_S * clock.speed))
+        callback(*args)
+
+    def hear(connection: Connection, data: bytes) -> None:
+        is_at_a = connection.session.active
+        wake(data_received, connection, data) if is_at_a else data_received(connection, data)
+
+    def answer(node: Listener, peer: str, bundle: Bundle) -> None:
+        if isinstance(bundle, DataBundle):
+            node.radio.transmit(peer, CustodySignal((bundle.sequence,)))
+
+    data_received = Connection.data_received
+    bench.clock = mock.Mock(now=clock.now, speed=clock.speed, frozen_s=0)
+    bench.clock.at = lambda time_s, callback: clock.at(time_s, partial(wake, callback))
+    a, bench.clock = await bench.node(A), clock
+    b = await bench.node(B)
+    bundles = [*(data_bundle(n, size_mb=20) for n in range(pieces)), *[control_bundle()] * control_bundles]
+    for node, peer in ((a, B), (b, A)):
+        node.react = partial(answer, node, peer)
+        for bundle in bundles:
+            at_s = draw.choice(HOUR)[0] + draw.uniform(1, 90)
+            clock.at(at_s, partial(node.radio.transmit, peer, bundle))
+    with mock.patch.object(Connection, "data_received", hear):
+        await bench.run_to(3620)
+    assert [what for _, what in a.transcript] == 30 * ["up", "down"]
+    assert len(a.received) == len(b.received) == control_bundles + 2 * pieces
+    return len(woken)
+
+
+@on_bench(*HOUR)
+async def test_an_idle_hour_stays_within_its_budget(bench: Bench) -> None:
+    assert await wake_ups_of_a(bench, 0, 0) <= 225
+
+
+@on_bench(*HOUR)
+async def test_an_hour_with_a_job_stays_within_its_budget(bench: Bench) -> None:
+    assert await wake_ups_of_a(bench, CONTROL_BUNDLES, PIECES) <= 585

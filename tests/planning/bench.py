@@ -10,6 +10,8 @@ from overfly.model.jobs.job import Job, Step
 from overfly.model.jobs.plan import Copy, Plan, PlanRequest, Progress, Reservations
 from overfly.model.jobs.refusals import Refusal
 from overfly.planning.planner import Planner
+from overfly.resources import timelines as tl
+from overfly.resources.kinds import CAMERA
 from overfly.resources.timelines import BIN_S, FULL
 from tests.fleets import small, small_contacts
 from tests.planning.validator import Validator
@@ -138,3 +140,11 @@ class Bench:
                     )
         lasting = tuple(copy for copy in copies if copy.node not in lost)
         return Progress(plan, frozenset(sound), frozenset(waiting), tuple(transfers), lasting)
+
+
+def crowded(hours: float, fleet: Fleet | None = None) -> Bench:
+    bench = Bench(fleet)
+    cameras = bench.ledger.resources.first[CAMERA, : len(small().satellites)].tolist()
+    rows = [tl.Row(camera, 0, int(hours * HOUR_S), 0, tl.CAPTURE, 0) for camera in cameras]
+    bench.ledger.apply([bench.ledger.pack("crowd", tl.to_array(rows))])
+    return bench

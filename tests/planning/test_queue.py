@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from overfly.model.fleets.fleet import Fleet
 from overfly.model.jobs.job import Job
 from overfly.model.jobs.plan import Plan, PlanRequest
 from overfly.model.jobs.refusals import Obstacle, Refusal
@@ -12,10 +11,8 @@ from overfly.orbits.light import allowed_spans
 from overfly.planning.candidates.arrivals import Estimates
 from overfly.planning.diagnosis import Breakdown, too_slow
 from overfly.planning.tier import CAMERAS, ENERGY, PROCESSORS
-from overfly.resources import timelines as tl
-from overfly.resources.kinds import CAMERA
 from tests.fleets import small
-from tests.planning.bench import HOUR_S, Bench, tiled
+from tests.planning.bench import HOUR_S, crowded, tiled
 
 
 @pytest.fixture
@@ -28,14 +25,6 @@ def are_thorough(monkeypatch: pytest.MonkeyPatch) -> list[bool]:
         lambda e, tier, *rest: tiers.append(tier.is_thorough) or estimate(e, tier, *rest),
     )
     return tiers
-
-
-def crowded(hours: float, fleet: Fleet | None = None) -> Bench:
-    bench = Bench(fleet)
-    cameras = bench.ledger.resources.first[CAMERA, : len(small().satellites)].tolist()
-    rows = [tl.Row(camera, 0, int(hours * HOUR_S), 0, tl.CAPTURE, 0) for camera in cameras]
-    bench.ledger.apply([bench.ledger.pack("crowd", tl.to_array(rows))])
-    return bench
 
 
 def test_a_job_behind_a_long_queue_needs_only_the_quick_tier(are_thorough: list[bool]) -> None:

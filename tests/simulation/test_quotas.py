@@ -157,6 +157,14 @@ def test_a_greedy_analyst_leaves_room_for_a_modest_one(
     assert "fair_share" not in unlimited and unlimited[201] > 2 * outcomes(answers)[201]
 
 
+def test_an_expedited_order_passes_the_fair_share_but_not_the_quota(tmp_path: Path) -> None:
+    stage, jobs = Services(tmp_path, "dense"), snapshots(70)
+    admitted = outcomes(answers := stage.submit(EVE, jobs[:60]))[201]
+    assert answers[-1].limit == "fair_share"
+    expedited = Principal("eve", "analyst", Quota(admitted + 4, 10**6), is_expedited=True)
+    assert outcomes(stage.submit(expedited, jobs[60:])) == {201: 4, "jobs": 6}
+
+
 def verdicts(stage: Services) -> list[Share | None]:
     """Return the share that would bar Eve's next job, for each second at which it might start.
 

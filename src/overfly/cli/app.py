@@ -127,6 +127,7 @@ _add_group(
     orders.wait,
     orders.download,
     orders.cancel,
+    orders.expedite,
     panel=_ORDERING,
 )
 _add_group(

@@ -174,6 +174,10 @@ class OrderCalls(ProductCalls):
         """Cancel every part that has not ended. Raises `Refused` if the order has already ended in another way."""
         return self._ask(Order, "DELETE", _at(_ORDERS, key))
 
+    def expedite_order(self, key: str) -> Order:
+        """As an operator, lift its owner's fair share for one urgent order that is under way."""
+        return self._ask(Order, "POST", f"{_at(_ORDERS, key)}/expedite")
+
     def place_standing_order(
         self,
         recipe: str,

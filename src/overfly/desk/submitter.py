@@ -13,6 +13,7 @@ from overfly.api.on_behalf import WINDOW, side_by_side
 from overfly.desk import progress
 from overfly.desk.desk import Desk
 from overfly.desk.rounds import Round
+from overfly.model.calls.principal import Principal
 from overfly.model.errors import Unavailable
 from overfly.model.jobs.job import ErrorBody, JobRecord
 from overfly.orders.joining import joining_job
@@ -53,7 +54,8 @@ class _Notes:
 class Submitter:
     def __init__(self, desk: Desk) -> None:
         self._desk, self._books, self._ground = desk, desk.books, desk.ground
-        self._rests_until: dict[str, datetime] = {}
+        self._rests_until: dict[tuple[str, str | None], datetime] = {}
+        """By an order's key and `expedited_by`, since being expedited ends its rest."""
         self._windows = defaultdict[tuple[str, str], asyncio.Semaphore](partial(asyncio.Semaphore, WINDOW))
         """An owner's orders of one priority take turns in one window, so none can hold up the others."""
 
@@ -63,7 +65,7 @@ class Submitter:
         orders = (
             it
             for it in self._books.all(Order)
-            if it.status == "under_way" and it.key not in self._rests_until
+            if it.status == "under_way" and (it.key, it.expedited_by) not in self._rests_until
         )
         due = [order for order in orders if any(map(order.wants, order.every_part))]
         return sorted(due, key=lambda order: order.waits_until)
@@ -95,7 +97,7 @@ class Submitter:
         await side_by_side(enumerate(cuts), submit_part, window)
         await notes.write(tries.with_refusals)
         if tries.refusals or must_rest:
-            self._rests_until[order.key] = await self._ground.now() + tries.rest
+            self._rests_until[order.key, order.expedited_by] = await self._ground.now() + tries.rest
 
     async def withdraw(self, order: Order) -> None:
         """Find out for good whether each part that was given up in doubt has a job."""
@@ -119,6 +121,10 @@ class Submitter:
         order = self._books.get(Order, key)
         return order.every_part[number] if order and order.wants(order.every_part[number]) else None
 
+    async def _acting_for(self, order: Order) -> Principal | None:
+        who = await self._desk.acting_for(order.owner)
+        return replace(who, is_expedited=True) if who and order.expedited_by else who
+
     async def _submit_part(
         self, order: Order, number: int, cut: Cut, notes: _Notes
     ) -> JobRecord | ErrorBody | str | None:
@@ -126,14 +132,14 @@ class Submitter:
 
         async def is_wanted() -> bool:
             try:
-                _, rights = await asyncio.gather(self._books.refresh(), self._desk.acting_for(order.owner))
+                _, rights = await asyncio.gather(self._books.refresh(), self._acting_for(order))
             except Unavailable:
                 return False
             return rights == who and self._wanted(order.key, number) is not None
 
         if not self._wanted(order.key, number):  # It was given up while it waited for its turn.
             return None
-        if (who := await self._desk.acting_for(order.owner)) is None:
+        if (who := await self._acting_for(order)) is None:
             return f"{order.owner} has no token that may order; ask an operator for one"
         now = await self._ground.now()
         await notes.write(lambda order, now: progress.with_tries(order, [number], now))

@@ -11,6 +11,7 @@ aggregator together, by one objective: the cost of the job's latency, plus that 
 - `assembly` turns the schedule into a plan, with its commands and reservations, for ground control to commit.
 - `uplink` chooses when those commands leave the ground, which for a job of tomorrow is not until tomorrow.
 - `headroom` says what a plan must leave unused, and `diagnosis` finds the cause of a refusal.
+- `offers` finds the earliest deadline with which a refused job would be admitted.
 - `slow_steps` says how long a repair books a job's steps after a battery has cut one short.
 
 A new limit has one place in the schedule and one in the estimates. The time to turn, for example, is in `Draft.capture`

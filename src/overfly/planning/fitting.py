@@ -20,9 +20,9 @@ from overfly.planning import diagnosis
 from overfly.planning.problem.horizon import horizon_s
 from overfly.planning.problem.job_graph import JobGraph, sizes_to_cut_mb
 from overfly.planning.problem.prices import PriceForecaster
-from overfly.planning.problem.problem import Problem
+from overfly.planning.problem.problem import Manner, Problem
 from overfly.planning.repairs import replan
-from overfly.planning.search import Search
+from overfly.planning.search import Heads, Search
 from overfly.planning.uplink import SlowCommands, UplinkFull
 from overfly.resources.flight import FlightLimits
 from overfly.resources.ledger import Ledger
@@ -42,8 +42,8 @@ class Fitter:
     def prepare(self, now_s: float) -> None:
         self._forecaster.prices(now_s)
 
-    def plan(self, request: PlanRequest, *, is_eager: bool = False) -> Plan | Refusal:
-        """Plan the job on exactly the terms of `request`. `is_eager` is as in `Problem`."""
+    def plan(self, request: PlanRequest, manner: Manner = Manner.PLAIN) -> Plan | Refusal:
+        """Plan the job on exactly the terms of `request`."""
         graph, progress = self._graph(request), request.progress
         is_made = progress is not None and request.job.product in progress.sound
         too_large = None if is_made else diagnosis.too_large(graph, self._fleet)
@@ -54,10 +54,16 @@ class Fitter:
         if old and self.ledger.held.get(old.owner) != old:
             return Refusal(Obstacle.NOT_RESERVED)
         self.limits.resume(request.flight, request.now_s)
-        answer = self._fit_batteries(request, graph, old, is_eager)
+        answer = self._fit_batteries(request, graph, old, manner)
         if too_large and isinstance(answer, Refusal):
             return replace(answer, cause=too_large, circumstances=())
         return answer
+
+    def queues(self, request: PlanRequest) -> Heads | None:
+        self.limits.resume(request.flight, request.now_s)
+        return self._search.queues(
+            self._problem(request, self._graph(request), Manner.PLAIN, request.uplink_s, 0)
+        )
 
     def needs_spare_storage(self, request: PlanRequest) -> bool:
         """Return whether a job has outgrown what plans may book, or that share of a store has been lowered under it."""
@@ -83,26 +89,26 @@ class Fitter:
         return JobGraph(job, fleet, request.performance, {}, least_s, cut_mb)
 
     def _fit_batteries(
-        self, request: PlanRequest, graph: JobGraph, old: Reservations | None, is_eager: bool
+        self, request: PlanRequest, graph: JobGraph, old: Reservations | None, manner: Manner
     ) -> Plan | Refusal:
         """Each step is checked as it is placed, but at first not for what it does to the steps before it."""
         with self.ledger.trial(replacing=old):
-            answer = self._fit_commands(request, graph, is_eager)
+            answer = self._fit_commands(request, graph, manner)
         batteries = self.limits.batteries
         if isinstance(answer, Refusal) or not batteries or self.limits.allow([answer.reservations]):
             return answer
         kept = self.ledger.unpack(old or Reservations(request.job.key))
         with self.ledger.trial(replacing=old), batteries.minding_the_trial(kept):
-            answer = self._fit_commands(request, graph, is_eager)
+            answer = self._fit_commands(request, graph, manner)
         is_borne = self.limits.allow([answer.reservations]) if isinstance(answer, Plan) else answer.had_plan
         # But for the batteries there would be a plan, whatever else this search ran short of.
         return answer if is_borne else Refusal(Obstacle.ENERGY)
 
-    def _fit_commands(self, request: PlanRequest, graph: JobGraph, is_eager: bool) -> Plan | Refusal:
+    def _fit_commands(self, request: PlanRequest, graph: JobGraph, manner: Manner) -> Plan | Refusal:
         commands_mb = 0.0
         for _ in range(self._policy.command_sizes):
             try:
-                answer = self._fit_uplinks(request, graph, commands_mb, is_eager)
+                answer = self._fit_uplinks(request, graph, commands_mb, manner)
             except SlowCommands as slow:
                 commands_mb = slow.size_mb
                 continue
@@ -112,30 +118,27 @@ class Fitter:
         return Refusal(Obstacle.UPLINKS)
 
     def _fit_uplinks(
-        self, request: PlanRequest, graph: JobGraph, commands_mb: float, is_eager: bool
+        self, request: PlanRequest, graph: JobGraph, commands_mb: float, manner: Manner
     ) -> Plan | Refusal:
-        fleet, prices, delays_s = (
-            self._fleet,
-            self._forecaster.prices(request.now_s),
-            self._policy.command_delays_s,
-        )
-        from_s, contacts = request.uplink_s, self._contacts.without(request.broken)
-        router = Router(fleet, contacts) if request.broken else self._router
+        from_s, delays_s = request.uplink_s, self._policy.command_delays_s
         for delay_s in (0,) * self._policy.command_slots if commands_mb else delays_s:
-            reach = router.from_ground(
-                from_s + delay_s, request.avoid, horizon_s(fleet, request), commands_mb
-            )
-            problem = Problem(
-                fleet, contacts, self.ledger, self.limits, request, graph, reach, prices, is_eager=is_eager
-            )
             try:
-                return self._solve(problem)
+                return self._solve(self._problem(request, graph, manner, from_s + delay_s, commands_mb))
             except UplinkFull as full:
                 # In a sparse fleet the full pass may be later than the longest delay. Count the delays from that pass
                 # instead.
                 if commands_mb or full.leaves_s > from_s + delays_s[-1]:
                     from_s = full.leaves_s
         return Refusal(Obstacle.UPLINKS)
+
+    def _problem(
+        self, request: PlanRequest, graph: JobGraph, manner: Manner, leaves_s: float, commands_mb: float
+    ) -> Problem:
+        fleet, contacts = self._fleet, self._contacts.without(request.broken)
+        router = Router(fleet, contacts) if request.broken else self._router
+        reach = router.from_ground(leaves_s, request.avoid, horizon_s(fleet, request), commands_mb)
+        prices = self._forecaster.prices(request.now_s)
+        return Problem(fleet, contacts, self.ledger, self.limits, request, graph, reach, prices, manner)
 
     def _solve(self, problem: Problem) -> Plan | Refusal:
         if problem.stations.lanes and problem.stations.is_site.sum() < 2:

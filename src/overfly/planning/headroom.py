@@ -51,8 +51,11 @@ class Admission:
             if any(ledger.demand.has_urgent_queue(from_s, step.lat, step.lon) for step in captures):
                 pressure = 1
             self._busy_share = policy.busy_margin_share * min(max(pressure, 0), 1)
-        margin_s = self._margin_s(request.due_s - request.start_s) if is_controlled else 0
-        self.deliver_by_s = request.due_s - margin_s
+        self._is_controlled = is_controlled
+        self.deliver_by_s = self.latest_delivery_s(request.due_s)
+
+    def latest_delivery_s(self, due_s: float) -> float:
+        return due_s - (self._margin_s(due_s - self._start_s) if self._is_controlled else 0)
 
     def earliest_deadline_s(self, delivery_s: float) -> float:
         """Return a deadline, in seconds from the job's start, under which delivery at `delivery_s` would be accepted.

@@ -105,7 +105,10 @@ class Proposer:
                 return (self._choose if in_the_way.is_choice else self._with_moves)(request, in_the_way)
         if request.regroup is not None:
             return self._regroup((request, *request.regroup))
-        return Proposal.of(self._plan(request))
+        answer = self._plan(request)
+        if isinstance(answer, Refusal) and request.progress is None and request.supposed is None:
+            answer = self._planner.with_offer(request, answer)
+        return Proposal.of(answer)
 
     def _regroup(self, requests: tuple[PlanRequest, ...]) -> Proposal:
         """Free all that these waiting jobs have, and plan them in turn. Return their plans, if those are better."""

@@ -13,11 +13,11 @@ A job that is in time, and only seeks a sooner plan, looks no further than the d
 """
 
 import math
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from functools import partial
 
 from overfly.contacts.routes import Router
-from overfly.model.jobs.plan import Plan
+from overfly.model.jobs.plan import Plan, PlanRequest
 from overfly.model.jobs.refusals import Cause, Obstacle, Refusal, ShortSearch
 from overfly.orbits.light import allowed_spans
 from overfly.orbits.sky import Sky
@@ -46,6 +46,9 @@ _FOR_CAMERAS = (Obstacle.CAMERAS, Obstacle.TURNS, Obstacle.OVERFLIGHTS)
 _ESTIMATE_ERROR_S = 600
 """A search for a plan that must deliver by some time looks this much further, since its estimates may be too late."""
 
+Heads = Callable[[PlanRequest], int]
+"""Says by when the cameras could take a job's tiles if it had an earlier deadline, or NEVER if it had no place."""
+
 
 class Search:
     def __init__(self, sky: Sky, weather: Forecast, router: Router) -> None:
@@ -63,7 +66,7 @@ class Search:
             return Refusal(Obstacle.SOURCES, circumstances=beyond_horizon(request))
         pipelines = [branch.pipeline for branch in work.branches if branch.pipeline]
         has_limits = any(pipeline.capture.max_cloud_percent is not None for pipeline in pipelines)
-        for share in problem.policy.cloud.shares if has_limits else ():
+        for share in problem.policy.cloud.shares if has_limits and not problem.is_sketch else ():
             prefer = partial(clear_looks, self._weather, problem, problem.last_s, share)
             answer = self._in_tiers(
                 problem, residual, work, scenes_of(self._sky, problem, pipelines, prefer), 1
@@ -72,7 +75,24 @@ class Search:
                 return answer
             if isinstance(answer, Refusal) and answer.cause is Obstacle.NOTHING_SOONER:
                 return answer
-        return self._in_tiers(problem, residual, work, scenes_of(self._sky, problem, pipelines), tiers)
+        scenes = scenes_of(self._sky, problem, pipelines)
+        return self._in_tiers(problem, residual, work, scenes, tiers, gives_way=not problem.is_sketch)
+
+    def queues(self, problem: Problem) -> Heads | None:
+        """Return the cameras' queues as a new job finds them, or None if no satellite sees one of its targets."""
+        work = Work(problem.graph, problem.graph.position.keys())
+        pipelines = [branch.pipeline for branch in work.branches if branch.pipeline]
+        scenes, admission = scenes_of(self._sky, problem, pipelines), _admission(problem)
+        if NEVER in (windows_s := _windows_s(problem, work, scenes).values()):
+            return None
+        probe = Tier(problem, 0, _times(problem, work, windows_s), admission.headroom)
+        queues = [Queue(probe, scene, work.steps) for scene in scenes]
+
+        def head_s(request: PlanRequest) -> int:
+            by_s = admission.latest_delivery_s(request.due_s)
+            return max((queue.join(request, by_s, gives_way=True).head_s for queue in queues), default=0)
+
+        return head_s
 
     def _in_tiers(
         self,
@@ -86,18 +106,14 @@ class Search:
     ) -> Plan | Refusal:
         """Return the plan of the first tier that meets the deadline, or else a refusal."""
         request, graph, last_s = problem.request, problem.graph, problem.last_s
-        span_s, windows_s = first_span_s(problem.fleet, 0), dict[str, int]()
-        for scene in scenes:
-            windows_s |= scene.first_windows_s(work.steps, min(span_s + 900, 2 * span_s), last_s)
+        windows_s = _windows_s(problem, work, scenes)
         if unseen := [capture for capture, start_s in windows_s.items() if start_s == NEVER]:
             cause = diagnosis.no_access(graph.job.step[unseen[0]], request, problem.fleet.epoch, last_s)
             return Refusal(cause, circumstances=beyond_horizon(request))
-        times = _times(problem, work, windows_s.values())
-        largest_parts = problem.parts(problem.smallest_store, graph.largest_need()[1])
-        admission = Admission(request, problem.ledger, problem.policy.admission, largest_parts)
+        times, admission = _times(problem, work, windows_s.values()), _admission(problem)
         probe = Tier(problem, 0, times, admission.headroom)
         queues = (Queue(probe, scene, work.steps) for scene in scenes)
-        places = [queue.join(admission.deliver_by_s, gives_way=gives_way) for queue in queues]
+        places = [queue.join(request, admission.deliver_by_s, gives_way=gives_way) for queue in queues]
         head_s = max((place.head_s for place in places), default=0)
         if any(place.has_reserve for place in places if place.head_s == NEVER):
             return Refusal(Obstacle.RESERVE)
@@ -127,7 +143,11 @@ class Search:
                 late.append((plan, tier))
                 times = times._replace(last_s=min(last_s, int(request.due_s) + _ESTIMATE_ERROR_S))
             is_hopeless = plan is not None and max(times.inputs_s, head_s) > admission.deliver_by_s
-            if is_hopeless or (tier.is_thorough and (plan or tier.limit_s == times.last_s)):
+            if (
+                is_hopeless
+                or problem.is_sketch
+                or (tier.is_thorough and (plan or tier.limit_s == times.last_s))
+            ):
                 break
         if not late:
             refusal = _refusal_without_plan(tier, work, times)
@@ -157,6 +177,19 @@ class Search:
                 return None
             backups = place_backups(draft, work, best.delivery_s)
             return build_plan(draft, self._router, best.delivery_s, backups, residual)
+
+
+def _admission(problem: Problem) -> Admission:
+    largest_parts = problem.parts(problem.smallest_store, problem.graph.largest_need()[1])
+    return Admission(problem.request, problem.ledger, problem.policy.admission, largest_parts)
+
+
+def _windows_s(problem: Problem, work: Work, scenes: list[Scene]) -> dict[str, int]:
+    """Return when each capture of `work` has its first access window, or NEVER."""
+    span_s, windows_s = first_span_s(problem.fleet, 0), dict[str, int]()
+    for scene in scenes:
+        windows_s |= scene.first_windows_s(work.steps, min(span_s + 900, 2 * span_s), problem.last_s)
+    return windows_s
 
 
 def _times(problem: Problem, work: Work, windows_s: Collection[int]) -> Times:

@@ -8,6 +8,7 @@ from typing import cast
 from urllib.parse import unquote
 
 from fastapi import APIRouter, Depends, Request, Response
+from msgspec import UNSET
 from msgspec.structs import replace
 from starlette.exceptions import HTTPException
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
@@ -210,6 +211,8 @@ def _terms_of(request: Request) -> tuple[Principal, Callable[[], Awaitable[bool]
 def _new_holder(asked: object, place: str) -> Principal:
     """Return the holder of a token that is asked for. A limit that is left out is that of the default quota."""
     holder = convert(asked, Principal, place)
+    if holder.is_expedited is not UNSET:
+        raise HTTPException(422, "is_expedited: no token has this; leave it out, and expedite one order")
     if isinstance(asked, dict) and (given := asked.get("quota")) is not None:
         return replace(holder, quota=convert(given, QuotaChange, "quota").applied_to(DEFAULT_QUOTA))
     return holder

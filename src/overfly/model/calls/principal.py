@@ -68,6 +68,8 @@ class Principal(Extensible, frozen=True):
     """The limits on the caller's jobs. An analyst gets the default quota if none is given. Other roles have none."""
     team: str | UnsetType = UNSET
     """The analysts of one team share their jobs, products, orders and webhooks, and one quota."""
+    is_expedited: bool | UnsetType = UNSET
+    """The order desk sets this for the parts of an expedited order, which no fair share holds back. No token has it."""
 
     def __post_init__(self) -> None:
         if self.sees_all and self.team is not UNSET:

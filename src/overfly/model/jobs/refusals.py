@@ -270,6 +270,11 @@ class Refusal(Extensible, frozen=True):
         return self.cause in (Obstacle.CONGESTED, Obstacle.OVERCOMMITTED)
 
     @property
+    def is_for_capacity(self) -> bool:
+        """Whether the job lacks something that the fleet has only so much of in any one hour."""
+        return self.cause in _SHARED or self.cause is Obstacle.OVERFLIGHTS
+
+    @property
     def had_plan(self) -> bool:
         """Whether the search found a plan that is in time, and only admission control turned it down."""
         return self.cause is Obstacle.MARGIN or self.is_for_backlog

@@ -14,10 +14,12 @@ Where there is a crowd, a job that is not under way yet also leaves some overfli
 """
 
 from collections.abc import Set
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 
+from overfly.model.jobs.plan import PlanRequest
 from overfly.orbits.light import allowed_spans
 from overfly.planning.candidates.opportunities import READY, Load
 from overfly.planning.candidates.options import find_captures
@@ -62,21 +64,21 @@ class Queue:
         self._tier, self._problem, self._policy, self._scene = tier, tier.problem, tier.problem.policy, scene
         self._tiles = [i for i, tile in enumerate(scene.pipelines) if tile.capture.id in captures]
 
-    def join(self, deliver_by_s: float, *, gives_way: bool) -> Place:
+    def join(self, request: PlanRequest, deliver_by_s: float, *, gives_way: bool) -> Place:
         """Return the job's place, and confine the scene to it. Unless it `gives_way`, it leaves only the reserves."""
         if not self._tiles:
             return Place(0)
         problem, self._scene.open_s = self._problem, None
-        chances = self._first_chances()
+        chances = self._first_chances
         head_s = chances.head_s(len(self._tiles))
-        if problem.is_repair or head_s > problem.request.due_s or not self._is_crowded(head_s):
+        if problem.is_repair or head_s > request.due_s or not self._is_crowded(head_s):
             return Place(head_s)
-        if head_s > (closes_s := self._closes_s()):
+        if head_s > (closes_s := self._closes_s(request.due_s)):
             return Place(NEVER, has_reserve=True)
         last_s, from_s = int(min(closes_s, deliver_by_s - self._policy.admission.last_cameras_s)), 0
         if gives_way and not problem.has_priority:
             exposures = len(self._tiles) - len({r.tile for r in chances.rides if r.ready_s <= head_s})
-            if back_s := self._back_s(exposures, head_s, last_s):
+            if back_s := self._back_s(request, exposures, head_s, last_s):
                 chances = self._chances(last_s)
                 if len(free_s := [time_s for time_s in chances.own_s if time_s <= last_s]) < exposures:
                     return Place(NEVER, has_reserve=True)
@@ -88,6 +90,7 @@ class Queue:
             self._scene.open_s = from_s, closes_s
         return Place(chances.head_s(len(self._tiles), from_s), from_s, closes_s < NEVER)
 
+    @cached_property
     def _first_chances(self) -> _Chances:
         """Return enough chances for all tiles, or else all that there are by the end of the whole search."""
         tier, span_s, last_s = self._tier, self._tier.first_span_s, self._problem.last_s
@@ -121,23 +124,22 @@ class Queue:
         is_long = head_s > self._tier.covered_s + SHORT_QUEUE_S
         return is_long and self._loads(head_s)[0] > self._policy.admission.camera_loads[0]
 
-    def _closes_s(self) -> int:
+    def _closes_s(self, due_s: float) -> int:
         """Return from when overflights are kept for repairs, or NEVER if captures stay possible past the deadline."""
-        request, kept_s = self._problem.request, self._policy.admission.dusk_s
-        until_s, capture = min(request.due_s, self._problem.last_s) + kept_s, self._scene.pipelines[0].capture
+        kept_s = self._policy.admission.dusk_s
+        until_s, capture = min(due_s, self._problem.last_s) + kept_s, self._scene.pipelines[0].capture
         spans_s = allowed_spans(capture, self._problem.fleet.epoch, self._tier.covered_s, until_s)
         if not len(spans_s) or (end_s := spans_s[-1, 1]) >= until_s:
             return NEVER
         return int(end_s - min(kept_s, _DUSK_SHARE * np.diff(spans_s).sum()))
 
-    def _back_s(self, exposures: int, head_s: int, last_s: int) -> int:
+    def _back_s(self, request: PlanRequest, exposures: int, head_s: int, last_s: int) -> int:
         """Return the time to which a job that needs so many exposures of its own steps back, or 0 if it does not.
 
         Only a new job does, where smaller ones have come or have hours to come, and if there is time to call it.
         A rehearsal foretells what happens if no more come, when the job would be called forward.
         """
         problem, policy, first_s = self._problem, self._policy, self._tier.covered_s
-        request = problem.request
         if request.revision or request.supposed is not None or not may_be_called(request.job, policy):
             return 0
         if not (problem.is_ahead or self._loads(head_s)[1]):

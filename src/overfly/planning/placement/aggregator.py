@@ -67,7 +67,7 @@ class ScheduleSearch:
         if not candidates:
             return None
         self._tier.expect(candidates[0].delivery_s)
-        if self._is_hopeless(candidates):
+        if self._draft.problem.is_sketch or self._is_hopeless(candidates):
             self._enough_s = math.inf
         elif (lost := self._draft.problem.request.lost) and not self._tier.is_thorough:
             self._enough_s, first = (

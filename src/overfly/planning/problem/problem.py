@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from enum import Enum, auto
 
 import numpy as np
 from numpy.typing import NDArray
@@ -23,6 +24,16 @@ from overfly.resources.ledger import Ledger
 from overfly.resources.timelines import NEVER, Ints
 
 
+class Manner(Enum):
+    """How one try searches."""
+
+    PLAIN = auto()
+    EAGER = auto()
+    """It weighs time against costs as an urgent job does. That opens no reserve to it."""
+    SKETCH = auto()
+    """It takes the first schedule from the head of the cameras' queue, only to learn when the job could be done."""
+
+
 class Problem:
     def __init__(
         self,
@@ -34,8 +45,7 @@ class Problem:
         graph: JobGraph,
         reach: Reach,
         prices: Prices,
-        *,
-        is_eager: bool,
+        manner: Manner,
     ) -> None:
         self.fleet, self.policy, self.contacts, self.ledger = fleet, fleet.policy, contacts, ledger
         self.limits = limits
@@ -58,8 +68,9 @@ class Problem:
         self.is_ahead = request.start_s > self.now_s + self.policy.transfers.far_ahead_s
         """Whether the job starts hours from now."""
         self.is_repair = request.progress is not None
-        self.is_eager = is_eager or request.job.priority == "urgent"
-        """Whether the job weighs time against costs as an urgent one does. That opens no reserve to it."""
+        self.is_sketch = manner is Manner.SKETCH
+        self.is_eager = manner is Manner.EAGER or request.job.priority == "urgent"
+        """Whether the job weighs time against costs as an urgent one does."""
         self.has_priority = request.job.priority == "urgent" or self.is_repair
         """Whether the job may use the capacity that is held back from routine jobs. Urgent jobs and repairs may."""
         self.hop_guard_s = math.ceil(fleet.settings.hop_guard_s)

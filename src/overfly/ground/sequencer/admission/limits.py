@@ -42,7 +42,7 @@ class AnalystLimits:
     async def count(self, who: Principal, job: Job, start_s: float) -> None:
         """Count a job against its analyst's quota, or raise `OverLimit`."""
         if who.quota is not None:
-            await self._check(who.owner, who.quota, job, start_s)
+            await self._check(who, who.quota, job, start_s)
             self._usage.count(who.owner, job)
 
     def discount_unless_planned(self, key: str) -> None:
@@ -70,7 +70,7 @@ class AnalystLimits:
         try:
             start_s = await self._start_of(job, received_s)
             async with self._dry_runs:
-                await self._check(who.owner, who.quota, job, start_s, supposed)
+                await self._check(who, who.quota, job, start_s, supposed)
                 return await quote(start_s)
         finally:
             self._open_dry_runs[who.owner] -= 1
@@ -80,16 +80,23 @@ class AnalystLimits:
         return start_in_turns(job, self._fleet.epoch, received_s, self._host)
 
     async def _check(
-        self, name: str, quota: Quota, job: Job, start_s: float, supposed: Callable[[], Usage] | None = None
+        self,
+        who: Principal,
+        quota: Quota,
+        job: Job,
+        start_s: float,
+        supposed: Callable[[], Usage] | None = None,
     ) -> None:
         """Raise `OverLimit` if the job would exceed a limit."""
         await self._host.shares.turn(Share.BOOKINGS)
         # A share depends on what is free, and so on everybody's plans.
         while self._usage.tally_some():
             await self._host.shares.turn(Share.BOOKINGS)
-        usage = supposed() if supposed else self._usage
+        name, usage = who.owner, supposed() if supposed else self._usage
         shares = FairShare(self._fleet, usage, self._sky) if supposed else self._fair_share
         _check_quota(name, quota, usage.data_of(job) / 1000, usage.jobs[name], usage.data_mb[name] / 1000)
+        if who.is_expedited:
+            return
         if quota.has_share_of_storage and not shares.has_storage_for(name):
             raise OverLimit(
                 "fair_share",
@@ -101,7 +108,10 @@ class AnalystLimits:
             raise OverLimit(
                 "fair_share",
                 f"over your fair share: {share}. Submit it again once some of your jobs are delivered, "
-                "cancel some, or give it a later not_before_s",
+                "cancel some, or give it a later not_before_s"
+                + (
+                    ". An operator can lift the share for an urgent order" if job.priority == "urgent" else ""
+                ),
             )
 
 

@@ -24,6 +24,7 @@ NAMES = (
     "alternatives",
     "scale",
     "weeks",
+    "month",
     "fresh_orbits",
     "year",
     "full_size",

@@ -39,3 +39,8 @@ The first capture itself is at 21 to 23 minutes at p95, so little is left to gai
 
 The leader was at first never asked for previews, to keep them off its loop. When the leader and one keeper were lost together, the other keeper came to lead, and its previews vanished.
 The leader's heartbeat now says when it last took one, and it is asked only about jobs that are older than that.
+
+## A cut is not a partition
+
+Seed 1100000102007466 was listed as a bug: a site that was cut off logged `previewed`. It was not cut off. The swarm writes a cut of some links into the record as a whole partition, and that site still had the job records, and was even elected meanwhile.
+The swarm now drops that one complaint where the simulated records did answer at that site and moment. The check is unchanged.

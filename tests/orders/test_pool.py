@@ -27,7 +27,7 @@ class Ground:
         self.cells: dict[str, tuple[Job, float]] = {}
         self.cancelled: list[str] = []
         policy = PoolPolicy(repeats_ahead=2, repeats_at_once=2)
-        self.pool = Pool(policy, datetime(2027, 1, 4, tzinfo=UTC), "cell-", self)
+        self.pool = Pool(policy, datetime(2027, 1, 4, tzinfo=UTC), self)
         for _ in range(crowd):
             assert self.order(**terms) == []
 
@@ -35,14 +35,17 @@ class Ground:
         self.cells[cell.key] = cell, self.now_s + cell.not_before_s
         return self.cells[cell.key][1] if self.admits else None
 
-    def cancel(self, key: str) -> None:
+    def new_key(self) -> str:
+        return f"cell-{len(self.cells)}"
+
+    def discard(self, key: str) -> None:
         self.cancelled.append(key)
 
-    def order(self, tile: Tile = HERE, **terms: object) -> list[str]:
+    def order(self, tile: Tile = HERE, customer: str | None = None, **terms: object) -> list[str]:
         """Return the cells that serve a new order."""
         self.orders += 1
         order = job_over([tile], "change", replace(TERMS, **{"key": str(self.orders)} | terms))
-        job = spawn(self.pool.job_for(order, self.now_s, self.now_s)).result()
+        job = spawn(self.pool.job_for(order, self.now_s, self.now_s, customer)).result()
         return [step.job for step in job.product_steps]
 
 
@@ -71,6 +74,22 @@ def test_orders_that_do_not_overlap_have_their_own_captures() -> None:
 
 def test_an_order_that_is_asked_for_again_makes_no_crowd() -> None:
     Ground(crowd=10, key="the same")
+
+
+def test_a_customer_is_no_crowd_for_itself() -> None:
+    ground = Ground(crowd=10, customer="ada")
+    assert ground.order(customer="bob")
+
+
+def test_an_order_with_a_limit_on_cloud_never_shares() -> None:
+    Ground(crowd=10, max_cloud_percent=20)
+
+
+def test_an_order_whose_job_is_in_doubt_gets_the_same_cells_again() -> None:
+    ground = Ground()
+    cells = ground.order(key="a")
+    ground.now_s = 3000
+    assert (ground.order(key="a"), ground.cancelled) == (cells, [])
 
 
 def test_a_cell_serves_no_order_that_starts_after_it() -> None:

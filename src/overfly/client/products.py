@@ -117,7 +117,12 @@ class ProductCalls(JobCalls):
                 raise Refused(
                     f"job {earlier!r} has no product to compare with: it is {history.record.status}"
                 )
-            return terms.since([history])
+            if not history.job.product_steps:
+                return terms.since([history])
+            # Other jobs have captured its ground, so only the product says when.
+            earlier = datetime.fromisoformat(
+                self._read_product(earlier, "stac").json()["properties"]["start_datetime"]
+            )
         epoch = self._ask(FleetFacts, "GET", "/v1/fleet").epoch
         baseline_s = (earlier.replace(tzinfo=earlier.tzinfo or UTC) - epoch).total_seconds()
         return replace(terms, baseline_s=baseline_s, before_baseline=False)

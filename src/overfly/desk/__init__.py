@@ -7,6 +7,7 @@ of changes and submits ordinary jobs in their owners' names.
     progress.py  how an order moves on, as functions without I/O
     series.py    the baseline of a standing `change`, and which of its products can be compared
     clerk.py     the one desk at a time that submits jobs and opens periods
+    desk_pool.py serves parts that crowd a place from shared tiles
     courier.py   delivers one webhook's messages
     routes/      the HTTP calls, which any desk answers
 """

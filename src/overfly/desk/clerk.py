@@ -21,6 +21,7 @@ from overfly.desk import progress
 from overfly.desk.books import Duty
 from overfly.desk.courier import Courier, Post
 from overfly.desk.desk import Desk
+from overfly.desk.desk_pool import DeskPool
 from overfly.desk.failures import OnBug, contained
 from overfly.desk.periods import due_period, open_periods
 from overfly.desk.series import still_needed
@@ -48,7 +49,8 @@ class Clerk:
             post,
             on_bug,
         )
-        self._submitter = Submitter(desk)
+        self._pool = DeskPool(desk.ground, on_bug)
+        self._submitter = Submitter(desk, self._pool)
         self._couriers: dict[str, Courier] = {}
         self._errands: dict[tuple[str, str], asyncio.Task[None]] = {}
         self._needed = Counter[str]()
@@ -86,6 +88,8 @@ class Clerk:
             batch, by_order = await self._ground.changes(duty.cursor), defaultdict[str, list[JobRecord]](list)
             for change in batch.changes:
                 by_order[progress.order_key_of(change.job.key)].append(change.job)
+                if change.job.ended:
+                    self._pool.release(change.job.key)
             for key, records in by_order.items():
                 with contained(self._on_bug, f"the order {key!r}"):
                     await self._take_in(key, records, now)

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from overfly.api.on_behalf import WINDOW, side_by_side
 from overfly.desk import progress
 from overfly.desk.desk import Desk
+from overfly.desk.desk_pool import DeskPool
 from overfly.desk.rounds import Round
 from overfly.model.calls.principal import Principal
 from overfly.model.errors import Unavailable
@@ -52,8 +53,8 @@ class _Notes:
 
 
 class Submitter:
-    def __init__(self, desk: Desk) -> None:
-        self._desk, self._books, self._ground = desk, desk.books, desk.ground
+    def __init__(self, desk: Desk, pool: DeskPool) -> None:
+        self._desk, self._books, self._ground, self._pool = desk, desk.books, desk.ground, pool
         self._rests_until: dict[tuple[str, str | None], datetime] = {}
         """By an order's key and `expedited_by`, since being expedited ends its rest."""
         self._windows = defaultdict[tuple[str, str], asyncio.Semaphore](partial(asyncio.Semaphore, WINDOW))
@@ -108,6 +109,7 @@ class Submitter:
                 if record := await self._ground.withdraw(part.job, order.owner):
                     await notes.write(self._with_job(record))
                 else:
+                    self._pool.release(part.job)
                     await notes.write(lambda order, now: progress.withdrawn(order, [part.job], now))
 
         # The tries that are in doubt may have taken all of the owner's window.
@@ -148,4 +150,13 @@ class Submitter:
         if number == len(order.parts):
             return await self._ground.submit(joining_job(replace(order, joined=part)), who, is_wanted)
         job = job_over(cut.tiles, order.recipe, progress.terms_of(order, part, now))
+        # The periods of a standing order are compared pixel by pixel, so each has captures of its own.
+        if not (order.terms.own_captures or order.standing):
+            merging = await self._pool.job_for(job, who, (now - self._ground.fleet.epoch).total_seconds())
+            if merging is not job:
+                answer = await self._ground.submit(merging, replace(who, merges_cells=True), is_wanted)
+                if isinstance(answer, JobRecord):
+                    return answer
+                if answer.refused:  # Only a refusal overtakes the earlier tries.
+                    self._pool.release(job.key)
         return await self._ground.submit(job, who, is_wanted)

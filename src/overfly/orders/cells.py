@@ -88,7 +88,10 @@ class Shape(NamedTuple):
 
 
 def shape_of(order: Job) -> Shape | None:
-    """Return the shape of an order that masks and rectifies each tile, and then has one row of built-in steps."""
+    """Return the shape of an order that masks and rectifies each tile, and then has one row of built-in steps.
+
+    An order with a limit on cloud has none, since a cell that is clear enough as a whole may hide all of its ground.
+    """
     captures = tuple(step for step in order.steps if step.op == CAPTURE)
     each, later = order.steps[: 3 * len(captures)], order.steps[3 * len(captures) :]
     ops = (CAPTURE, CLOUD_MASK, ORTHORECTIFY) * len(captures)
@@ -105,6 +108,7 @@ def shape_of(order: Job) -> Shape | None:
         and all(step.inputs == (before.id,) for before, step in (*in_rows, *pairwise(later)))
         and all(step.op in BUILT_IN_OPS for step in later[:-1])
         and len(terms) == 1
+        and captures[0].max_cloud_percent is None
         and all(abs(it.lat) <= MAX_LAT_DEG for it in captures)
         and max(union([window_of(it) for it in captures]).sides_deg) * KM_PER_DEG <= MAX_ACROSS_KM
     )

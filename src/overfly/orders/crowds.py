@@ -13,6 +13,7 @@ class Wish(NamedTuple):
 
     start_s: float
     key: str
+    customer: str | None
     is_urgent: bool
     tile_mb: float
     terms: Step
@@ -53,6 +54,7 @@ class Crowds:
                 if abs(it.start_s - wish.start_s) <= self._policy.span_s
                 if it.terms == wish.terms and it.key != wish.key and (it.is_urgent or not only_urgent)
                 if is_about(it.tile_mb, wish.tile_mb)
+                and (it.customer is None or it.customer != wish.customer)
             ]
             repeats, tile_mb = repeats + max(len(sizes_mb) - 1, 0), max([tile_mb, *sizes_mb])
         return Crowd(repeats, tile_mb)

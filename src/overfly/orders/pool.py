@@ -8,7 +8,7 @@ becomes of its plan. That is why a new cell is held for a while: the orders that
 
 Nothing here needs to be stored. Ground control keeps every promise for the cells and for the jobs that merge them, and
 keeps a cell's product for as long as one of those needs it. A pool that starts empty only shares less. It knows and
-cancels only the cells that it has asked for itself, and no other pool uses those.
+discards only the cells that it has asked for itself, and no other pool uses those.
 """
 
 import heapq
@@ -16,7 +16,8 @@ import math
 from collections.abc import Awaitable
 from dataclasses import dataclass, field
 from datetime import datetime
-from typing import Protocol
+from functools import partial
+from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
 
@@ -28,15 +29,21 @@ from overfly.orbits.light import start_of
 from overfly.orders.cells import Cell, Shape, cell_steps, cells_under, merging_steps, shape_of
 from overfly.orders.crowds import Crowds, Wish, is_about
 
+_KEPT_S = 2 * 86_400
+"""An order that is not released so long after its deadline is forgotten, and its cells are left alone."""
+
 
 class CellJobs(Protocol):
     """What the pool needs of ground control."""
 
+    def new_key(self) -> str:
+        """Return a key that no job has."""
+
     def submit(self, cell: Job) -> Awaitable[float | None]:
         """Return the job's start once it is admitted, or None if it is not."""
 
-    def cancel(self, key: str) -> None:
-        """Cancel the job, unless it has ended."""
+    def discard(self, key: str) -> None:
+        """Cancel a job that no order needs any more. If it has been delivered, its product may go."""
 
 
 @dataclass(eq=False)
@@ -49,57 +56,77 @@ class _Booking:
     """What it serves. Its start is the latest that an order may have."""
     admitted: Future[float | None] = field(default_factory=Future)
     users: set[str] = field(default_factory=set)
-    is_cancellable: bool = True
 
     @property
     def due_s(self) -> float:
         return self.wish.start_s + self.job.deadline_s
 
 
+class _Share(NamedTuple):
+    """How an order is served."""
+
+    bookings: list[_Booking]
+    steps: tuple[Step, ...]
+    start_s: float
+    kept_until_s: float
+
+
 class Pool:
-    def __init__(self, policy: PoolPolicy, epoch: datetime, prefix: str, jobs: CellJobs) -> None:
-        """The cells' keys begin with `prefix`, which no other job's may."""
-        self._policy, self._epoch, self._prefix, self._jobs = policy, epoch, prefix, jobs
+    def __init__(self, policy: PoolPolicy, epoch: datetime, jobs: CellJobs) -> None:
+        self._policy, self._epoch, self._jobs = policy, epoch, jobs
         self._crowds = Crowds(policy)
         self._open: dict[Cell, list[_Booking]] = {}
         """The bookings that further orders may use."""
         self._by_start: list[tuple[float, int, _Booking]] = []
-        self._used: dict[str, list[_Booking]] = {}
+        self._shares: dict[str, _Share] = {}
+        self._by_due: list[tuple[float, str]] = []
         self._count = 0
 
-    async def job_for(self, order: Job, placed_s: float, now_s: float) -> Job:
-        """Return what to submit for an order of `placed_s`: a job that merges cells, or else the order.
+    async def job_for(self, order: Job, placed_s: float, now_s: float, customer: str | None = None) -> Job:
+        """Return what to submit for an order of `placed_s`: a job that merges cells, or else the order itself.
 
         All of those cells have been admitted. Once that job has been refused or has ended, `release` the order.
+        Until then, it gets the same cells again, since an earlier try may have been admitted.
+        A `customer`'s own orders are no crowd for it, since cells are free of fair shares.
         """
         if (shape := shape_of(order)) is None:
             return order
-        while self._by_start and self._by_start[0][0] < now_s:
-            self._close(heapq.heappop(self._by_start)[-1])
+        self._forget(now_s)
         start_s = start_of(order, self._epoch, placed_s)
-        wish = Wish(start_s, order.key, order.priority == "urgent", shape.tile_mb, shape.terms)
-        steps = self._share(order, shape, wish, now_s)
+        wish = Wish(start_s, order.key, customer, order.priority == "urgent", shape.tile_mb, shape.terms)
+        share = self._shares.get(order.key) or self._share(order, shape, wish, now_s)
         self._crowds.add(wish, shape, now_s)
-        if steps is None:
+        if share is None:
             return order
-        starts_s = [await booking.admitted for booking in self._used[order.key]]
-        if all(it is not None and it >= start_s for it in starts_s):
+        starts_s = [await booking.admitted for booking in share.bookings]
+        if all(it is not None and it >= share.start_s for it in starts_s):
             not_before_s = order.not_before_s if order.start == "now" else start_s - placed_s
-            return replace(order, steps=steps, start="now", not_before_s=not_before_s)
+            return replace(order, steps=share.steps, start="now", not_before_s=not_before_s)
         self.release(order.key)
         return order
 
-    def release(self, key: str, *, is_delivered: bool = False) -> None:
-        """Note that an order needs its cells no more, and cancel those that no other does."""
-        for booking in self._used.pop(key, ()):
+    def release(self, key: str) -> None:
+        """Note that an order needs its cells no more, and discard those that no other does."""
+        for booking in self._shares.pop(key).bookings if key in self._shares else ():
             booking.users.remove(key)
-            booking.is_cancellable &= not is_delivered
-            if not booking.users and booking.is_cancellable:
+            if not booking.users:
                 self._close(booking)
-                self._jobs.cancel(booking.job.key)
+                booking.admitted.when_done(partial(self._discard, booking))
 
-    def _share(self, order: Job, shape: Shape, wish: Wish, now_s: float) -> tuple[Step, ...] | None:
-        """Book cells for an order and return the steps that merge them, unless it is to have captures of its own."""
+    def _discard(self, booking: _Booking) -> None:
+        if booking.admitted.result() is not None:
+            self._jobs.discard(booking.job.key)
+
+    def _forget(self, now_s: float) -> None:
+        while self._by_start and self._by_start[0][0] < now_s:
+            self._close(heapq.heappop(self._by_start)[-1])
+        while self._by_due and self._by_due[0][0] < now_s:
+            _, key = heapq.heappop(self._by_due)
+            if key in self._shares and self._shares[key].kept_until_s < now_s:
+                del self._shares[key]
+
+    def _share(self, order: Job, shape: Shape, wish: Wish, now_s: float) -> _Share | None:
+        """Book cells for an order, unless it is to have captures of its own."""
         policy = self._policy
         hold_s = min(policy.hold_s, policy.hold_share * order.deadline_s)
         cells_start_s = max(wish.start_s + min(policy.lead_s, hold_s), now_s + hold_s)
@@ -120,7 +147,6 @@ class Pool:
                 wish.start_s <= offer.start_s <= wish.start_s + hold_s
                 and booking.due_s <= due_s + policy.lead_s
                 and offer.terms == wish.terms
-                and booking.job.if_cloudy == order.if_cloudy
                 and wish.tile_mb <= offer.tile_mb
                 and is_about(offer.tile_mb, _rounded_up(wish.tile_mb))
                 and (offer.is_urgent or not only_urgent)
@@ -134,24 +160,26 @@ class Pool:
         deadline_s = wish.start_s + order.deadline_s - min(policy.merge_s, hold_s) - cells_start_s
         if deadline_s <= 0:
             return None
-        like = Job(
-            "", (), order.priority, deadline_s, math.ceil(cells_start_s - now_s) + 1, "now", order.if_cloudy
-        )
-        used = self._used[order.key] = [it or self._book(cell, offer, like) for cell, it in found.items()]
+        like = Job("", (), order.priority, deadline_s, math.ceil(cells_start_s - now_s) + 1)
+        used = [it or self._book(cell, offer, like) for cell, it in found.items()]
         for booking in used:
             booking.users.add(order.key)
-        return merging_steps(shape, {booking.job.key: outlines[booking.cell] for booking in used})
+        steps = merging_steps(shape, {booking.job.key: outlines[booking.cell] for booking in used})
+        share = self._shares[order.key] = _Share(
+            used, steps, wish.start_s, wish.start_s + order.deadline_s + _KEPT_S
+        )
+        heapq.heappush(self._by_due, (share.kept_until_s, order.key))
+        return share
 
     def _book(self, cell: Cell, offer: Wish, like: Job) -> _Booking:
         self._count += 1
         steps = cell_steps(cell, offer.terms, offer.tile_mb)
-        booking = _Booking(cell, replace(like, key=f"{self._prefix}{self._count}", steps=steps), offer)
+        booking = _Booking(cell, replace(like, key=self._jobs.new_key(), steps=steps), offer)
         self._open.setdefault(cell, []).append(booking)
         heapq.heappush(self._by_start, (offer.start_s, self._count, booking))
 
         async def admit() -> float | None:
             if (start_s := await self._jobs.submit(booking.job)) is None:
-                booking.is_cancellable = False
                 self._close(booking)
             return start_s
 

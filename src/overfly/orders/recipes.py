@@ -77,6 +77,8 @@ class Terms(Extensible, frozen=True, kw_only=True):
     """Whether a `change` goes back from `baseline_s` by a month or a scene, as it otherwise does from its capture."""
     preview: bool = True
     """Whether a small picture of each capture comes down at once."""
+    own_captures: bool = False
+    """Whether the parts of an order never share tiles with others, however crowded their place."""
 
     def since(self, histories: Sequence[JobHistory]) -> "Terms":
         """Return these terms for a `change` whose baseline is the first capture of some delivered jobs."""

@@ -6,6 +6,7 @@ cells in the place of an order, under the same key. The calls about the cells ha
 
 from collections.abc import Callable, Coroutine, Sequence
 from dataclasses import dataclass
+from itertools import count
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -60,10 +61,9 @@ class Pooling:
         self._clock, self._transport, self._fleet, self._record = clock, transport, fleet, record
         self._errands = errands
         self.caller = Caller(clock, transport, fleet.sites, record.cell_history, seed + 1)
-        prefix, keys = "cell-", [key_of(line.job) or "" for line in workload]
-        while any(key.startswith(prefix) for key in keys):
-            prefix += "-"
-        self._pool = Pool(fleet.policy.pool, fleet.epoch, prefix, self)
+        taken = {key_of(line.job) for line in workload}
+        self._keys = (key for number in count(1) if (key := f"cell-{number}") not in taken)
+        self._pool = Pool(fleet.policy.pool, fleet.epoch, self)
         self._placed: dict[str, _Placed] = {}
         self._turns: dict[str, Future[Answer | None]] = {}
         self._cells: dict[str, Submission] = {}
@@ -78,7 +78,7 @@ class Pooling:
     async def _ask(self, site: str, call: Call) -> Answer | None:
         answer = await self._transport(site, call)
         if answer and answer.record and answer.record.ended:
-            self._pool.release(call.key, is_delivered=answer.record.status == "delivered")
+            self._pool.release(call.key)
         return answer
 
     async def _place(self, site: str, call: Call, before: Future[Answer | None] | None) -> Answer | None:
@@ -134,6 +134,9 @@ class Pooling:
 
     # The pool's `CellJobs`
 
+    def new_key(self) -> str:
+        return next(self._keys)
+
     async def submit(self, cell: Job) -> float | None:
         line = self._cells[cell.key] = Submission(self._clock.now(), job_to_json(cell))
         call = Call("submit", cell.key, line.job)
@@ -149,11 +152,14 @@ class Pooling:
         if await self._errands.follow(self.caller, cell.key, cell):
             self._ended.add(cell.key)
 
-    def cancel(self, key: str) -> None:
+    def discard(self, key: str) -> None:
+        """Its product stays, as all do in a run."""
+
         async def cancel() -> None:
             await self.caller.ask_until_final(f"{key}-cancel", Call("cancel", key), self._errands.is_closing)
 
-        self._errands.run(cancel())
+        if key not in self._ended:
+            self._errands.run(cancel())
 
     def cells_not_seen_to_end(self) -> list[str]:
         return [key for key in self._cells if key not in self._ended]

@@ -25,7 +25,7 @@ from overfly.api.replies import as_http_errors, as_json, json_body
 from overfly.ground.network.calls import TOKENS_CHANGED
 from overfly.model.calls.preconditions import Precondition
 from overfly.model.calls.principal import DEFAULT_QUOTA, Principal, QuotaChange
-from overfly.model.errors import Unavailable
+from overfly.model.errors import InputError, Unavailable
 from overfly.model.future import spawn
 from overfly.model.inputs.fields import convert
 from overfly.security.rejections import Rejections
@@ -213,6 +213,8 @@ def _new_holder(asked: object, place: str) -> Principal:
     holder = convert(asked, Principal, place)
     if holder.is_expedited is not UNSET:
         raise HTTPException(422, "is_expedited: no token has this; leave it out, and expedite one order")
+    if holder.merges_cells is not UNSET:
+        raise InputError(f"{place}: no token has `merges_cells`; leave it out")
     if isinstance(asked, dict) and (given := asked.get("quota")) is not None:
         return replace(holder, quota=convert(given, QuotaChange, "quota").applied_to(DEFAULT_QUOTA))
     return holder

@@ -148,7 +148,7 @@ class Sources:
         has_ended = any(record.ended for record in records.values())
         horizon = head_of(await self._host.records.get(HEAD) if has_ended else None).horizon
         for step in job.product_steps:
-            if (record := records.get(step.job)) is None or not who.may_see(record):
+            if (record := records.get(step.job)) is None or not who.may_merge(record):
                 wrong = "is the key of no job of yours; submit that job first"
             elif record.ended and record.delivery is None:
                 wrong = f"has no product, since it has ended as {record.status}"

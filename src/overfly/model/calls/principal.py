@@ -70,6 +70,8 @@ class Principal(Extensible, frozen=True):
     """The analysts of one team share their jobs, products, orders and webhooks, and one quota."""
     is_expedited: bool | UnsetType = UNSET
     """The order desk sets this for the parts of an expedited order, which no fair share holds back. No token has it."""
+    merges_cells: bool | UnsetType = UNSET
+    """Whether the job that is submitted may read the products of `POOL`. Only an order desk says so, and no token."""
 
     def __post_init__(self) -> None:
         if self.sees_all and self.team is not UNSET:
@@ -112,8 +114,14 @@ class Principal(Extensible, frozen=True):
     def may_see(self, record: Owned) -> bool:
         return self.sees_all or record.owner in self.owners
 
+    def may_merge(self, record: Owned) -> bool:
+        """Return whether a job of the caller's may have this one's product as an input."""
+        return self.may_see(record) or (bool(self.merges_cells) and record.owner == POOL.owner)
+
 
 TOKENS = "tokens"
 """The key in the job records that every change to a token or a quota writes."""
 FIRST_OPERATOR = Principal("", "operator")
 """The operator who holds the token that the fleet was started with. No other token can have an empty name."""
+POOL = Principal("fleet:pool", "operator")
+"""The owner of the shared tiles. No token's name has a colon."""

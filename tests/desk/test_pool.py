@@ -1,0 +1,99 @@
+"""Parts that crowd a place share tiles, through lost calls and desks that restart or are the clerk together."""
+
+import pytest
+from msgspec.structs import replace
+
+from overfly.desk import progress
+from overfly.desk.books import area_key
+from overfly.model import codec
+from overfly.model.calls.principal import POOL, Principal
+from overfly.model.jobs.job import ErrorBody, Job, JobRecord
+from overfly.model.policy import PoolPolicy
+from overfly.orders.areas import Tile
+from overfly.orders.order import Order
+from overfly.orders.parts import Cut
+from overfly.orders.recipes import Terms
+from tests.desk.test_clerk import played
+from tests.desk.world import World
+
+CUTS = [Cut((Tile(0.01, 0.01),), (0, 0, 0.1, 0.2), 100)]
+
+
+class MergingWorld(World):
+    fleet = replace(World.fleet, pool=PoolPolicy(repeats_ahead=1, repeats_at_once=1))
+
+    def __init__(self, seed: int = 0, faults: float = 0) -> None:
+        self.discarded: set[str] = set()
+        self.harmed: list[str] = []
+        super().__init__(seed, faults)
+
+    @property
+    def merging(self) -> list[Job]:
+        return [job for job in self.admitted.values() if job.product_steps]
+
+    def write(self, record: JobRecord) -> None:
+        is_new = record.key not in self.latest
+        super().write(
+            replace(record, start_s=record.start_s + is_new * self.admitted[record.key].not_before_s)
+        )
+
+    async def discard(self, key: str, who: Principal) -> None:
+        def discard() -> None:
+            self.discarded.add(key)
+            self.harmed += [
+                job.key
+                for job in self.merging
+                if any(step.job == key for step in job.product_steps) and not self.latest[job.key].job.ended
+            ]
+
+        await self.call(discard)
+
+    async def place(self, key: str, owner: str, **terms: object) -> None:
+        given = Terms(start="now", min_sun_elevation_deg=None, deadline_s=86_400, **terms)
+        order = progress.new_order(key, owner, "mosaic", given, "", CUTS, self.fleet.date_of(self.now_s))
+        while not await self.books.swap((None, order), put={area_key(order): codec.encode(CUTS)}):
+            pass
+
+
+@pytest.mark.parametrize("seed", range(12))
+@played
+async def test_each_part_has_one_job_and_no_cell_is_discarded_while_one_needs_it(seed: int) -> None:
+    world = MergingWorld(seed, faults=0.03)
+    full = ErrorBody("the lines are full", refused=True, may_pass=True)
+    world.refusal_of = lambda _: full if world.draw.random() < world.faults * 3 else None
+    for step in range(90):
+        world.faults *= step < 50
+        if step < 24:
+            await world.place(f"order-{step}", ("ada", "bob")[step % 2])
+        if world.faults and world.draw.random() < 0.1:
+            world.restart(world.draw.choice("abc"))
+        if step < 40 and world.draw.random() < 0.2:
+            await world.books.change(Order, f"order-{world.draw.randrange(24)}", progress.cancelling)
+        await world.play(300 if step < 24 else 1500)
+    for number in range(6):  # Every burst may have met a refused cell, so these show that the pool goes on.
+        await world.place(f"calm-{number}", ("ada", "bob")[number % 2])
+    await world.play(30_000)
+    orders = world.books.all(Order)
+    assert {order.status for order in orders} <= {"delivered", "cancelled"}
+    parts = {order.parts[0].job for order in orders}
+    assert {it.job.owner for key, it in world.latest.items() if key not in parts} == {POOL.owner}
+    assert world.merging and not world.harmed
+
+
+@played
+async def test_cells_go_with_their_last_part_and_an_order_can_have_its_own_captures() -> None:
+    world = MergingWorld()
+    for key, owner in (
+        ("a", "ada"),
+        ("b", "ada"),
+        ("lone", "ada"),
+        ("c", "bob"),
+        ("d", "bob"),
+        ("own", "bob"),
+    ):
+        await world.place(key, owner, own_captures=key == "own")
+        await world.play(300)
+    await world.play(30_000)
+    assert [progress.order_key_of(job.key) for job in world.merging] == ["c", "d"]
+    first, second = ({step.job for step in job.product_steps} for job in world.merging)
+    assert first == second == world.discarded

@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+import pytest
+
 from tests.known_issues.marks import known_issue_with_control, promised
 from tests.simulation.reading import Reading, reader
 from tests.simulation.test_products_as_inputs import ARCHIVED_S
@@ -19,11 +21,10 @@ def played(folder: Path, down_s: float) -> tuple[Reading, list[str]]:
     return stage, stage.judge().problems
 
 
-@known_issue_with_control("a reader gets a new plan each time that its input is overdue")
-def test_a_reader_is_not_repaired_again_and_again_for_one_outage(tmp_path: Path, is_triggered: bool) -> None:
-    _, problems = played(tmp_path, 3600 if is_triggered else 600)
-    with promised():
-        assert problems == []
+@pytest.mark.parametrize("down_s", [600, 3600])
+def test_a_reader_is_not_repaired_again_and_again_for_one_outage(tmp_path: Path, down_s: float) -> None:
+    _, problems = played(tmp_path, down_s)
+    assert problems == []
 
 
 @known_issue_with_control("a reader is given up four hours after its deadline, though its input is safe")

@@ -1,5 +1,6 @@
 """A control site: a station that also holds the job records, answers clients, and may be elected to lead."""
 
+import math
 from contextlib import suppress
 from functools import partial
 
@@ -51,7 +52,7 @@ from overfly.model.future import spawn
 from overfly.model.identity import JobId
 from overfly.model.jobs.job import PRODUCT, Answer, Outline
 from overfly.model.jobs.plan import Task
-from overfly.model.messaging.messages import Command, ExecuteOnProducts, Telecommand
+from overfly.model.messaging.messages import Command, ExecuteOnProducts, Report, Run, Telecommand
 from overfly.model.operations.performance import Comparison
 from overfly.model.ports import ShardHost, SiteHost, StationHost
 from overfly.resources.utilization import use_of
@@ -363,7 +364,14 @@ class ComputingSite(SiteCore, ComputingStation):
 
     def __init__(self, host: SiteHost, fleet: Fleet, contacts: ContactPlan) -> None:
         super().__init__(host, fleet, contacts)
-        self._taker = Taker(host, self.registry, self.products, fleet.policy.stations.taking_s, self._taken)
+        self._taker = Taker(
+            host,
+            self.registry,
+            self.products,
+            fleet.policy.stations.taking_s,
+            self._taken,
+            self.report_lateness,
+        )
         self._sources: dict[str, JobId] = {}
         self._outlines: dict[str, Outline] = {}
         """Those of the command that is being taken in."""
@@ -381,6 +389,11 @@ class ComputingSite(SiteCore, ComputingStation):
     def _cancel(self, job: str) -> None:
         self._taker.cancel(job)
         super()._cancel(job)
+
+    def _report(self, job: str, *, overdue: bool) -> Report:
+        report = super()._report(job, overdue=overdue)
+        stalled = (Run(output, math.inf) for output in self._taker.stalled(job))
+        return replace(report, behind=(*report.behind, *stalled))
 
     def _taken(self, task: Task, data: bytes, size_mb: float) -> None:
         job, step, attempt = task.output.job, task.output.step, task.output.attempt

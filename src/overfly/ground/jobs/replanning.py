@@ -194,6 +194,9 @@ class Replanner:
             self._reviews.has_lost_for_good = False
             self.blamed = sorted({node for source in late for node in source.blamed})
             return RequestPlan("plan_broken", self.blamed, Terms(live.plan))
+        if self._supplies.waits_for_store(live):
+            self._reviews.wait(self._policy.retry_s, then_review=True)
+            return None
         patience_s = self._state.patience_s(live.plan, record.due_s - live.unseen_s)
         outlook = Outlook(is_hopeful=True, patience_s=patience_s)
         estimate = JobEstimate(self._state, live.plan, self._telemetry, outlook)

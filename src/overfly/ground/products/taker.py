@@ -34,10 +34,15 @@ class Taker:
         products: ProductStore,
         lead_s: float,
         on_taken: Callable[[Task, bytes, float], None],
+        on_stalled: Callable[[str], None],
     ) -> None:
-        """A step begins `lead_s` before its task is due. `on_taken` gets the task, the bytes and their size in MB."""
+        """A step begins `lead_s` before its task is due. `on_taken` gets the task, the bytes and their size in MB.
+
+        `on_stalled` gets a job's key when `stalled` has changed for it.
+        """
         self._host, self._registry, self._products = host, registry, products
-        self._lead_s, self._on_taken = lead_s, on_taken
+        self._lead_s, self._on_taken, self._on_stalled = lead_s, on_taken, on_stalled
+        self._stalled: set[Task] = set()
         self._tasks: dict[str, dict[Output, Task]] = {}
         """The tasks that each job's command has, and that have yet to be done."""
 
@@ -55,6 +60,10 @@ class Taker:
     def cancel(self, job: str) -> None:
         self._tasks.pop(job, None)
 
+    def stalled(self, job: str) -> list[Output]:
+        """Return the outputs of a job's overdue tasks that wait only for the object store."""
+        return [output for output, task in self._tasks.get(job, {}).items() if task in self._stalled]
+
     def _is_wanted(self, task: Task) -> bool:
         return self._tasks.get(task.output.job, {}).get(task.output) == task
 
@@ -64,12 +73,21 @@ class Taker:
     async def _take(self, task: Task, source: JobId, outline: Outline) -> None:
         has_told = False
         while self._is_wanted(task):
+            is_stalled = False
             if delivery := await self._delivery(source):
                 if (data := await self._read(source.key, delivery)) is not None and self._is_wanted(task):
                     del self._tasks[task.output.job][task.output]
+                    self._stalled.discard(task)
                     return self._on_taken(task, as_taken(data, outline), delivery.size_mb)
-                has_told = has_told or await self._blames_store(task, source.key, delivery)
+                is_stalled = await self._is_held_up_by_store(task, source.key, delivery)
+            if is_stalled and not has_told:
+                has_told = True  # Nobody else would log it: the leader sees only a late task.
+                self._host.log(InputUnreadable([self._host.name], [task.output.job], source.key))
+            if is_stalled != (task in self._stalled):
+                self._stalled ^= {task}
+                self._on_stalled(task.output.job)
             await sleep(self._host, max(ON_TIME_S, SAMPLE_WALL_S * self._host.speed))
+        self._stalled.discard(task)
 
     async def _delivery(self, source: JobId) -> Delivery | None:
         with suppress(Unavailable):
@@ -87,13 +105,6 @@ class Taker:
             await next_turn(self._host)
         return b"".join(parts) if digest.hexdigest() == delivery.sha256 else None
 
-    async def _blames_store(self, task: Task, key: str, delivery: Delivery) -> bool:
-        """Log a failure if the object store holds the task up. Nobody else would: the leader sees only a late task."""
-        if (
-            self._host.now() < task.start_s - ON_TIME_S
-            or await self._products.is_uploaded(key, delivery) is not None
-        ):
-            return False
-        if self._is_wanted(task):
-            self._host.log(InputUnreadable([self._host.name], [task.output.job], key))
-        return True
+    async def _is_held_up_by_store(self, task: Task, key: str, delivery: Delivery) -> bool:
+        is_due = self._host.now() >= task.start_s - ON_TIME_S
+        return is_due and await self._products.is_uploaded(key, delivery) is None and self._is_wanted(task)

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 from msgspec.structs import replace
 
+from overfly.dtn.packs import pieces_in
 from overfly.ground.computing import ComputingStation
 from overfly.ground.jobs.controller import State
 from overfly.ground.records.archive import Archive
@@ -129,7 +130,10 @@ class Invariants:
     def _watch_store(self, machine: Machine) -> None:
         store = machine.core.store
         held = [held for job in store.jobs for held in store.of_job(job)]
-        if sorted(h.key for h in held) != [key for key, _ in machine.disk.labels(PIECES)]:
+        written = [(key, h) for key, label in machine.disk.labels(PIECES) for h in pieces_in(label)]
+        if Counter((h.key, h.piece.output, h.piece.index, h.in_pack) for h in held) != Counter(
+            (key, h.piece.output, h.piece.index, h.in_pack) for key, h in written
+        ):
             self._flag("store", f"the index of {machine.name} differs from its disk")
         if abs(sum(h.piece.size_mb for h in held) - store.used_mb) > 0.01:
             self._flag("store", f"{machine.name} has lost count of what it holds")

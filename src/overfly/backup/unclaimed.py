@@ -17,7 +17,7 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
-from overfly.dtn.index import Held
+from overfly.dtn.packs import pieces_in
 from overfly.dtn.store import is_intact
 from overfly.ground.records.archive import record_in
 from overfly.ground.records.reaper import horizon_in
@@ -60,6 +60,7 @@ class PieceCopy(NamedTuple):
     bucket: str
     key: str
     piece: Piece
+    extent: slice = slice(None)
 
     @property
     def maker(self) -> Maker:
@@ -69,8 +70,9 @@ class PieceCopy(NamedTuple):
 
     def read(self) -> bytes | None:
         """Return the piece's bytes if they are intact."""
-        if (data := read_data(self.folder, self.bucket, self.key)) is None:
+        if (row := read_data(self.folder, self.bucket, self.key)) is None:
             return None
+        data = row[self.extent]
         if self.maker.sha256 and self.piece.count == 1:
             return data if hashlib.sha256(data).hexdigest() == self.maker.sha256 else None
         return data if is_intact(self.piece, data) else None
@@ -130,10 +132,13 @@ def copies_in(folder: Path) -> Iterator[PieceCopy]:
             raise InputError(f"{error}. Name a station's folder, such as DIR/disks/nodes/NAME.") from None
         for key, label in labels:
             with suppress(*UNDECODABLE):
-                is_held = bucket == PIECES
-                piece = codec.decode(label, Held).piece if is_held else codec.decode(label, Piece)
-                if piece.is_product and 0 <= piece.index < piece.count:
-                    yield PieceCopy(folder, bucket, key, piece)
+                if bucket == PIECES:
+                    copies = [PieceCopy(folder, bucket, key, it.piece, it.extent) for it in pieces_in(label)]
+                else:
+                    copies = [PieceCopy(folder, bucket, key, codec.decode(label, Piece))]
+                yield from (
+                    it for it in copies if it.piece.is_product and 0 <= it.piece.index < it.piece.count
+                )
 
 
 def parts_among(copies: list[PieceCopy]) -> Iterator[bytes | None]:

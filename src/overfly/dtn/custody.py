@@ -27,6 +27,7 @@ from msgspec.structs import replace
 from overfly.dtn.hold_ups import log_hold_up
 from overfly.dtn.index import Held
 from overfly.dtn.links import Links
+from overfly.dtn.packs import Reader
 from overfly.dtn.second_copies import SecondCopies
 from overfly.dtn.spare_storage import SpareStorage
 from overfly.dtn.staging import StagedPiece
@@ -466,11 +467,11 @@ class Custody:
 
     def forward(self, transits: Iterable[Transit]) -> None:
         """Send each piece if its contact is open, hold it if the contact is still to come, and else reroute it."""
-        stranded = []
+        stranded, reader = [], self._store.reader()
         for transit in transits:
             hop = transit.hop
             if self._links.is_open(hop):
-                self._send(transit)
+                self._send(transit, reader)
             elif not self._links.is_gone(hop):
                 self._wait(transit)
             elif self._is_current(transit):
@@ -493,12 +494,12 @@ class Custody:
         missed.add((hop.to, hop.opens_s))
         return is_new
 
-    def _send(self, transit: Transit) -> None:
+    def _send(self, transit: Transit, reader: Reader) -> None:
         if not self._is_current(transit):
             return
         held = transit.held
         read = partial(self._store.read_unchecked, held) if self._is_large(held) else None
-        if (data := b"" if read else self._store.read(held)) is not None:
+        if (data := b"" if read else self._store.read(held, reader)) is not None:
             self.sequence += 1
             self._unconfirmed[self.sequence], transit.is_signal_due = transit, False
             is_stored = partial(self._store.holds, held)

@@ -15,6 +15,7 @@ class Held(Extensible, array_like=True, eq=False):
     """A piece in this node's store. One that is not `resting`, and has no route to go on, is in the trail."""
 
     key: str
+    """The key of its row on the disk."""
     piece: Piece
     resting: bool
     """Whether this node keeps the piece until its job no longer needs it, instead of only relaying it."""
@@ -30,6 +31,8 @@ class Held(Extensible, array_like=True, eq=False):
     """
     charge: Charge | None = None
     """What the piece really takes, if another node has sent it."""
+    in_pack: tuple[int, int] | None = None
+    """Where its bytes start and end in its row, if it shares that with others: see `packs.py`."""
 
     def seen(self, holder: str, at_s: float) -> None:
         """Note that another node had the piece at `at_s`."""
@@ -39,6 +42,11 @@ class Held(Extensible, array_like=True, eq=False):
     def seen_alone(self) -> None:
         """Note that no other node is known to have the piece."""
         self.other_holder, self.other_holder_s = "", -math.inf
+
+    @property
+    def extent(self) -> slice:
+        """The part of its row's data that is this piece."""
+        return slice(*self.in_pack) if self.in_pack else slice(None)
 
     @property
     def is_as_made(self) -> bool:

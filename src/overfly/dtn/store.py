@@ -29,6 +29,7 @@ import google_crc32c
 from overfly.dtn.disk_account import DiskAccount
 from overfly.dtn.index import Held, Index
 from overfly.dtn.late_pieces import LatePieces
+from overfly.dtn.packs import Reader, Rows
 from overfly.dtn.proofs import Sums, is_genuine
 from overfly.dtn.rations import Charge, Rations, label_bytes
 from overfly.dtn.staging import StagedPiece, Staging
@@ -42,10 +43,9 @@ from overfly.model.jobs.plan import Output
 from overfly.model.messaging.bundles import Piece, SourceRoute
 from overfly.model.messaging.real_sizes import WHOLE_BYTES
 from overfly.model.overruns import log_overrun
-from overfly.model.ports import PIECES, SPOOLS, UNCLAIMED, Countdown, Host, call_next_turn
+from overfly.model.ports import PIECES, UNCLAIMED, Countdown, Host, call_next_turn
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S
 
-_decode = codec.decoder(Held)
 _SCRUB_BYTES = 8_000_000
 """How many bytes a scrub reads before it lets the node's other work run."""
 UNREADABLE_S, UNREADABLE_WALL_S = 1800, 120
@@ -56,11 +56,6 @@ _MORE_READS = 3
 """How often a piece whose bytes were wrong is read again before it is deleted."""
 _FORGED = "a piece is not as its maker signed it"
 _USUAL = Settings()
-
-
-def size_mb_of(label: bytes) -> float:
-    """Return how much of its store the piece takes that has `label` on a disk."""
-    return _decode(label).piece.size_mb
 
 
 def is_intact(piece: Piece, data: bytes) -> bool:
@@ -112,7 +107,7 @@ class Store(Index):
         """The outputs of which no piece here, and none that comes, is taken on trust."""
         self._unreadable: set[Held] = set()
         self._aside: dict[tuple[Output, int], Held] = {}
-        self._serial = 0
+        self._rows = Rows(host.disk, may_pack=not on_ground)
         self._is_settling = False
         self.rations = Rations(host, self.jobs, on_ground=on_ground)
         self._late = LatePieces(host, self.rations)
@@ -125,16 +120,13 @@ class Store(Index):
 
     def load(self) -> None:
         """Rebuild the index from the disk, and log each piece as `kept`."""
-        for key, label in list(self._disk.labels(PIECES)):
-            held = _decode(label)
-            held.key = key  # A piece that a salvage has brought back has a new one.
+        for held in self._rows.load():
             if held.piece.index in self.pieces(held.piece.output):
-                self._disk.delete(PIECES, held.key)  # Salvaging the disk has brought back an earlier copy.
+                self._rows.delete([held])  # Salvaging the disk has brought back an earlier copy.
             else:
                 self._index(held)
                 self.rations.add(held.charge)
                 self._found.append(held)
-            self._serial = max(self._serial, int(held.key))
         self._verified.clear()  # `Custody.resume` checks what was being relayed.
         self.rations.load()
         self._late.clear()
@@ -150,8 +142,12 @@ class Store(Index):
 
     def add(self, parts: Sequence[tuple[Piece, bytes]]) -> list[Held]:
         """Write the pieces of an output that this node made to disk, mark them to be kept here, and return them."""
-        self.verify(parts[0][0].output)
-        added = [self._put(piece, data, None) for piece, data in parts]
+        self.verify(output := parts[0][0].output)
+        if self.pieces(output):
+            added = [self._put(piece, data, None) for piece, data in parts]
+        else:
+            added = self._index_made(piece for piece, _ in parts)
+            self._rows.put_all([(held, data) for held, (_, data) in zip(added, parts, strict=True)])
         self._disk.sync()
         self._log_runs(Stored, added)
         return added
@@ -311,14 +307,18 @@ class Store(Index):
     def add_spools(self, spools: Mapping[str, Piece]) -> None:
         """Store an output that was made here, and whose pieces have been spooled to the disk under these keys."""
         self.verify(next(iter(spools.values())).output)
-        added = []
-        for key, piece in spools.items():
-            self._serial += 1
-            added.append(held := Held(str(self._serial), piece, True, [], "", self._host.now()))
-            self._index(held)
-            self._disk.move(SPOOLS, key, PIECES, held.key, codec.encode(held))
+        added = self._index_made(spools.values())
+        for held, key in zip(added, spools, strict=True):
+            self._rows.put_spooled(held, key)
         self._disk.sync()
         self._log_runs(Stored, added)
+
+    def _index_made(self, pieces: Iterable[Piece]) -> list[Held]:
+        now_s = self._host.now()
+        made = [Held("", piece, True, [], "", now_s) for piece in pieces]
+        for held in made:
+            self._index(held)
+        return made
 
     def move_out(self, held: Held, bucket: str, key: str, label: bytes) -> None:
         """Move a piece's bytes to another bucket of the disk, without copying them or logging a release."""
@@ -326,12 +326,18 @@ class Store(Index):
         self.remove([held])
 
     def relabel(self, held: Held) -> None:
-        self._disk.relabel(PIECES, held.key, codec.encode(held))
+        self._rows.relabel(held)
 
-    def read(self, held: Held) -> bytes | None:
-        """Return the piece's bytes, or None if they cannot be read. If they are damaged, release it too."""
+    def reader(self) -> Reader:
+        return Reader(self._disk)
+
+    def read(self, held: Held, reader: Reader | None = None) -> bytes | None:
+        """Return the piece's bytes, or None if they cannot be read. If they are damaged, release it too.
+
+        Pieces that are read in one pass share a `reader`.
+        """
         try:
-            data = self._checked(held)
+            data = self._checked(held, reader or self.reader())
         except Unreadable:
             self._note_unreadable(held)
             return None
@@ -342,18 +348,17 @@ class Store(Index):
 
     def read_unchecked(self, held: Held) -> bytes | None:
         try:
-            return self._disk.get(PIECES, held.key) or b""
+            return self.reader().get(held)
         except Unreadable:
             self._note_unreadable(held)
             return None
 
-    def _checked(self, held: Held) -> bytes | None:
+    def _checked(self, held: Held, reader: Reader) -> bytes | None:
         """Return the piece's bytes, or None if they are damaged. Raise `Unreadable` if the reads do not show which."""
-        if is_intact(held.piece, first := self._disk.get(PIECES, held.key) or b""):
+        if is_intact(held.piece, first := reader.get(held)):
             return first
         for _ in range(_MORE_READS):
-            self._disk.uncache(PIECES, held.key)
-            if is_intact(held.piece, data := self._disk.get(PIECES, held.key) or b""):
+            if is_intact(held.piece, data := reader.get_again(held)):
                 return data
             if data != first:
                 raise Unreadable("one read gives other bytes than the next")
@@ -401,14 +406,14 @@ class Store(Index):
         if self.expiry_clock() > piece.expires_s and not (self._on_ground and piece.is_product):
             return self._release_aside(held)
         try:
-            data = self._checked(held)
+            data = self._checked(held, self.reader())
         except Unreadable:
             return self._set_aside(held)
         if data is None or not is_genuine(piece, self._host.maker_keys):
             return self._release_aside(held)
         self.verify(piece.output)
         self.used_mb -= piece.size_mb
-        self._index(back := Held(held.key, piece, True, [], charge=held.charge))
+        self._index(back := Held(held.key, piece, True, [], charge=held.charge, in_pack=held.in_pack))
         back.seen_alone()
         self.relabel(back)
         self._disk.sync()
@@ -423,7 +428,8 @@ class Store(Index):
         """Return the output's bytes, or None if a piece is missing or corrupt, or they are over `most_bytes`."""
         if self.label(output) is None or self.received_bytes(output) > most_bytes:
             return None
-        parts = [self.read(held) for _, held in sorted(self.pieces(output).items())]
+        reader = self.reader()
+        parts = [self.read(held, reader) for _, held in sorted(self.pieces(output).items())]
         return None if None in parts else b"".join(filter(None, parts))
 
     def scrub(self) -> None:
@@ -431,9 +437,9 @@ class Store(Index):
         self._scrub(iter(self.everything()))
 
     def _scrub(self, pieces: Iterator[Held]) -> None:
-        read_bytes = 0
-        for held in pieces:
-            if self.holds(held) and (read_bytes := read_bytes + len(self.read(held) or b"")) > _SCRUB_BYTES:
+        read_bytes, reader = 0, self.reader()
+        for held in filter(self.holds, pieces):
+            if (read_bytes := read_bytes + len(self.read(held, reader) or b"")) > _SCRUB_BYTES:
                 call_next_turn(self._host, lambda: self._scrub(pieces))
                 return
 
@@ -444,9 +450,10 @@ class Store(Index):
 
     def remove(self, pieces: Iterable[Held]) -> None:
         """Delete pieces without logging it, because they were logged as released or have moved to another bucket."""
-        for held in pieces:
-            self._unindex(held)
-            self._delete(held)
+        if leaving := list(pieces):
+            for held in leaving:
+                self._unindex(held)
+            self._delete(*leaving)
 
     def put_product_by(self, job: JobId) -> None:
         """Release the pieces of a failed job's product, but keep their bytes in the bucket `UNCLAIMED`."""
@@ -489,10 +496,11 @@ class Store(Index):
             if not outputs:
                 del self.jobs[output.job]
 
-    def _delete(self, held: Held) -> None:
-        self.used_mb -= held.piece.size_mb
-        self.rations.remove(held.charge)
-        self._disk.delete(PIECES, held.key)
+    def _delete(self, *pieces: Held) -> None:
+        for held in pieces:
+            self.used_mb -= held.piece.size_mb
+            self.rations.remove(held.charge)
+        self._rows.delete(pieces)
         if not self._is_settling:
             self._is_settling = True
             self._host.at(self._host.now() + SETTLE_S, self._settle)
@@ -512,8 +520,7 @@ class Store(Index):
     ) -> Held:
         held = self.pieces(piece.output).get(piece.index)
         if held is None:
-            self._serial += 1
-            held = Held(str(self._serial), piece, False, [])
+            held = Held("", piece, False, [])
             self._index(held)
         held.seen(source, data.waited.start_s if isinstance(data, StagedPiece) else self._host.now())
         self.rations.remove(held.charge)
@@ -526,10 +533,7 @@ class Store(Index):
             others = [old for old in held.source_routes if old.destination != source_route.destination]
             held.source_routes = [*others, source_route]
         # A piece that is here already is written again, because its old bytes may have gone bad unnoticed.
-        if isinstance(data, StagedPiece):
-            data.staged.put(PIECES, held.key, codec.encode(held))
-        else:
-            self._disk.put(PIECES, held.key, codec.encode(held), data)
+        self._rows.put(held, data)
         return held
 
     def _index(self, held: Held) -> None:

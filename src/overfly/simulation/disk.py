@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator
 from random import Random
 
+from overfly.dtn.packs import extents_in
 from overfly.model.inventory import Damaged, Inventory, Row, damage_row
 from overfly.model.ports import PARTS, PIECES, PRODUCTS, Staged
 
@@ -107,13 +108,17 @@ class MemoryDisk:
         Return False if the disk holds no such data.
         """
         places = [
-            (s, key) for s in (PIECES, PRODUCTS, PARTS) for key, (_, data) in self._buckets[s].items() if data
+            (bucket, key, extent)
+            for bucket in (PIECES, PRODUCTS, PARTS)
+            for key, (label, data) in self._buckets[bucket].items()
+            for extent in extents_in(bucket, label, len(data))
         ]
         if not places:
             return False
-        bucket, key = rng.choice(places)
+        bucket, key, extent = rng.choice(places)
         label, data = self._buckets[bucket][key]
-        self._buckets[bucket][key] = label, _flipped(data, rng)
+        struck = _flipped(data[extent.start : extent.stop], rng)
+        self._buckets[bucket][key] = label, data[: extent.start] + struck + data[extent.stop :]
         return True
 
 

@@ -8,9 +8,8 @@ from contextlib import suppress
 from pathlib import Path
 
 from overfly.contacts.notices import COMMITTED, NoticeFile
-from overfly.dtn.index import Held
+from overfly.dtn.packs import pieces_in
 from overfly.dtn.proofs import is_genuine
-from overfly.model import codec
 from overfly.model.errors import InputError, Unavailable
 from overfly.model.fleets.almanac import Almanac
 from overfly.model.inputs.decoding import UNDECODABLE
@@ -55,7 +54,8 @@ def _has_only_strange_pieces(node: Path, key: str) -> bool:
     with suppress(Unavailable):
         for _, label in read_labels(node, PIECES, may_skip=True):
             with suppress(*UNDECODABLE):
-                if is_genuine(piece := codec.decode(label, Held).piece, keys):
-                    return False
-                has_any |= piece.proof is not None
+                for held in pieces_in(label):
+                    if is_genuine(held.piece, keys):
+                        return False
+                    has_any |= held.piece.proof is not None
     return has_any

@@ -9,9 +9,8 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
-from overfly.dtn.index import Held
+from overfly.dtn.packs import pieces_in
 from overfly.dtn.proofs import Warrantor, endorsement, is_genuine, seal_of, warrant_in
-from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.inputs.decoding import UNDECODABLE
 from overfly.model.messaging.bundles import Piece
@@ -40,4 +39,4 @@ def _pieces_in(folder: Path) -> Iterator[Piece]:
     with suppress(Unavailable):
         for _, label in read_labels(folder, PIECES, may_skip=True):
             with suppress(*UNDECODABLE):
-                yield codec.decode(label, Held).piece
+                yield from (held.piece for held in pieces_in(label))

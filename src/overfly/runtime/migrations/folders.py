@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 
-from overfly.dtn.index import Held
+from overfly.dtn.packs import pieces_in
 from overfly.dtn.store import is_intact
 from overfly.model import codec
 from overfly.model.errors import InputError, Unavailable
@@ -114,7 +114,8 @@ def _has_early_outputs(node: Path) -> bool:
 
     with suppress(Unavailable):
         for key, label in read_labels(node, PIECES, may_skip=True):
-            piece, data = codec.decode(label, Held).piece, read_data(node, PIECES, key) or b""
+            held = pieces_in(label)[0]
+            piece, data = held.piece, (read_data(node, PIECES, key) or b"")[held.extent]
             is_header_whole = int.from_bytes(data[:4], "little") + 4 <= len(data)
             if piece.index == 0 and not piece.is_product and is_header_whole and is_intact(piece, data):
                 try:

@@ -10,6 +10,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from overfly.dtn.index import Held
+from overfly.dtn.packs import pieces_in
 from overfly.dtn.proofs import Maker, Sums, Warrantor
 from overfly.model import codec
 from overfly.model.errors import Unreadable
@@ -21,8 +22,8 @@ _SIGNER = "the upgrade"
 
 
 def unsigned(labels: Iterable[tuple[str, bytes]]) -> dict[str, Held]:
-    """Return the pieces that have no proof, by key. Their `labels` have been upgraded otherwise."""
-    pieces = ((key, codec.decode(label, Held)) for key, label in labels)
+    """Return the pieces that have no proof, by key. None is in a pack. Their `labels` have been upgraded otherwise."""
+    pieces = ((key, held) for key, label in labels for held in pieces_in(label))
     return {key: held for key, held in pieces if held.piece.proof is None}
 
 

@@ -32,6 +32,7 @@ from typing import Literal, NoReturn
 
 import numpy as np
 
+from overfly.dtn.packs import extents_in
 from overfly.model.errors import Unavailable, Unreadable
 from overfly.model.inventory import Damaged, Inventory, KeyRange, Row
 from overfly.runtime.durable import read_if_readable, sync_folder, write_durably
@@ -592,24 +593,30 @@ def holds(folder: Path, bucket: str) -> bool:
 
 
 def corrupt(folder: Path, buckets: Sequence[str], chance: random.Random) -> bool:
-    """Inject corruption: flip a few bytes in a random blob of the disk in `folder`, chosen from `buckets`.
+    """Inject corruption: flip a few bytes in a random piece or product on the disk in `folder`, chosen from `buckets`.
 
-    Return False if there is no such blob, or if the node is in the middle of a write.
+    Return False if there is none, or if the node is in the middle of a write.
     """
-    query = "SELECT rowid FROM blobs WHERE bucket = ? AND (file IS NOT NULL OR length(data) > 0)"
+    query = "SELECT rowid, CAST(label AS BLOB), file, length(data) FROM blobs WHERE bucket = ?"
     try:
         with closing(open_from_outside(folder, "rw")) as db:
             db.execute("BEGIN IMMEDIATE")
-            rows = [row for bucket in buckets for (row,) in db.execute(query, (bucket,))]
-            if not rows:
+            places = [
+                (row, file, extent)
+                for bucket in buckets
+                for row, label, file, size in db.execute(query, (bucket,))
+                for extent in extents_in(
+                    bucket, label, (folder / BLOBS / file).stat().st_size if file else size or 0
+                )
+            ]
+            if not places:
                 return False
-            row = chance.choice(rows)
-            (file,) = db.execute("SELECT file FROM blobs WHERE rowid = ?", (row,)).fetchone()
+            row, file, extent = chance.choice(places)
             with (folder / BLOBS / file).open("r+b") if file else db.blobopen("blobs", "data", row) as blob:
-                blob.seek(0, os.SEEK_END)
-                offset = chance.randrange(blob.tell())
-                blob.seek(offset)
-                flipped = bytes(byte ^ chance.randrange(1, 256) for byte in blob.read(8))
+                blob.seek(offset := chance.choice(extent))
+                flipped = bytes(
+                    byte ^ chance.randrange(1, 256) for byte in blob.read(min(8, extent.stop - offset))
+                )
                 blob.seek(offset)
                 blob.write(flipped)
             db.commit()

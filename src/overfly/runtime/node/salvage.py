@@ -22,7 +22,7 @@ from contextlib import closing, contextmanager
 from itertools import islice
 from pathlib import Path
 
-from overfly.dtn.store import size_mb_of
+from overfly.dtn.packs import size_mb_of
 from overfly.model.inventory import Row, damage_row
 from overfly.model.ports import DAMAGE, PARTS, PIECES, PRODUCTS, SEGMENTS, UNCLAIMED
 from overfly.runtime.durable import sync_folder

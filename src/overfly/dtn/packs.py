@@ -1,0 +1,143 @@
+"""Where a node's pieces lie on its disk: each in a row of its own, or several of one output in one row, a *pack*.
+
+A row costs about as much to write, read or delete whether it has one small piece or thirty. A satellite makes all of an
+output's pieces at once, and mostly reads and releases them together, so it packs them. Pieces that it receives come
+one at a time, and have a row each. So do all of a station's, whose rows become the parts of products.
+
+A piece leaves a pack by being struck from its label, and the row goes with the last one. Each piece keeps its own
+checksum, so bad bytes cost only the piece that they are in.
+"""
+
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+
+from overfly.dtn.index import Held
+from overfly.dtn.staging import StagedPiece
+from overfly.model import codec
+from overfly.model.inputs.decoding import UNDECODABLE
+from overfly.model.ports import PIECES, SPOOLS, Disk
+
+PACK_PIECES, PACK_BYTES = 32, 128_000
+"""The most that a pack has. That bounds the cost of reading or relabelling one piece, and what one bad row takes."""
+_LABEL = Held | dict[int, Held]
+"""A row's label: its one piece, or the pieces of a pack by their index."""
+
+
+def pieces_in(label: bytes) -> list[Held]:
+    """Return the pieces that a row of the bucket `PIECES` has."""
+    found: Held | dict[int, Held] = codec.decode(label, _LABEL)
+    return list(found.values()) if isinstance(found, dict) else [found]
+
+
+def size_mb_of(label: bytes) -> float:
+    """Return how much of its store a row of the bucket `PIECES` takes."""
+    return sum(held.piece.size_mb for held in pieces_in(label))
+
+
+def extents_in(bucket: str, label: bytes, size_bytes: int) -> list[range]:
+    """Return where each piece or product that has any bytes lies in a row of job data, for a fault to strike one."""
+    extents = [range(size_bytes)]
+    if bucket == PIECES:
+        with suppress(*UNDECODABLE):
+            extents = [extents[0][held.extent] for held in pieces_in(label)]
+    return [extent for extent in extents if extent]
+
+
+class Rows:
+    """Writes, reads and deletes the rows of a store's pieces. It syncs nothing."""
+
+    def __init__(self, disk: Disk, *, may_pack: bool) -> None:
+        self._disk, self._most_pieces = disk, PACK_PIECES if may_pack else 1
+        self._serial = 0
+        self._packed: dict[str, set[int]] = {}
+        """The index of each piece that is still in a pack, by the pack's key."""
+
+    def load(self) -> list[Held]:
+        """Return all the pieces on the disk."""
+        found = []
+        for key, label in self._disk.labels(PIECES):
+            self._serial = max(self._serial, int(key))
+            for held in pieces_in(label):
+                held.key = key  # A row that a salvage has brought back has a new one.
+                found.append(held)
+                if held.in_pack:
+                    self._packed.setdefault(key, set()).add(held.piece.index)
+        return found
+
+    def put(self, held: Held, data: bytes | StagedPiece) -> None:
+        """Write a piece in a row of its own. One that was in a pack leaves that."""
+        if held.in_pack:
+            self.delete([held])
+            held.key, held.in_pack = "", None
+        held.key = held.key or self._new_key()
+        if isinstance(data, StagedPiece):
+            data.staged.put(PIECES, held.key, codec.encode(held))
+        else:
+            self._disk.put(PIECES, held.key, codec.encode(held), data)
+
+    def put_all(self, parts: Sequence[tuple[Held, bytes]]) -> None:
+        """Write pieces of one output that have no rows yet, in as few rows as may be."""
+        each = max(1, min(self._most_pieces, PACK_BYTES // max(1, *(len(data) for _, data in parts))))
+        for first in range(0, len(parts), each):
+            if len(run := parts[first : first + each]) == 1:
+                self.put(*run[0])
+                continue
+            key, pack, end = self._new_key(), {}, 0
+            for held, data in run:
+                held.key, held.in_pack = key, (end, end := end + len(data))
+                pack[held.piece.index] = held
+            self._packed[key] = set(pack)
+            self._disk.put(PIECES, key, codec.encode(pack), b"".join(data for _, data in run))
+
+    def put_spooled(self, held: Held, spool: str) -> None:
+        """Make a row of the bucket `SPOOLS` the row of a new piece."""
+        held.key = self._new_key()
+        self._disk.move(SPOOLS, spool, PIECES, held.key, codec.encode(held))
+
+    def relabel(self, held: Held) -> None:
+        """Write what is known of one piece. The labels of the others in its pack stay as they were written."""
+        label = self._written(held.key) | {held.piece.index: held} if held.in_pack else held
+        self._disk.relabel(PIECES, held.key, codec.encode(label))
+
+    def delete(self, pieces: Iterable[Held]) -> None:
+        touched: dict[str, set[int]] = {}
+        for held in pieces:
+            if held.in_pack:
+                touched.setdefault(held.key, self._packed[held.key]).discard(held.piece.index)
+            else:
+                self._disk.delete(PIECES, held.key)
+        for key, staying in touched.items():
+            if staying:
+                pack = {index: held for index, held in self._written(key).items() if index in staying}
+                self._disk.relabel(PIECES, key, codec.encode(pack))
+            else:
+                del self._packed[key]
+                self._disk.delete(PIECES, key)
+
+    def _new_key(self) -> str:
+        self._serial += 1
+        return str(self._serial)
+
+    def _written(self, key: str) -> dict[int, Held]:
+        label = self._disk.label(PIECES, key)
+        assert label is not None
+        return codec.decode(label, dict[int, Held])
+
+
+class Reader:
+    """Reads pieces one after another, and each pack among them once. Keep it for no longer than one pass over them."""
+
+    def __init__(self, disk: Disk) -> None:
+        self._disk, self._key, self._row = disk, "", b""
+
+    def get(self, held: Held) -> bytes:
+        """Return a piece's bytes, unchecked. Raise `Unreadable` if the device gives an error."""
+        if held.key != self._key or not held.in_pack:
+            self._row, self._key = self._disk.get(PIECES, held.key) or b"", held.key
+        return self._row[held.extent]
+
+    def get_again(self, held: Held) -> bytes:
+        """Do as `get`, but from the device as far as possible."""
+        self._key = ""
+        self._disk.uncache(PIECES, held.key)
+        return self.get(held)

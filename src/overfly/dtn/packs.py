@@ -11,6 +11,8 @@ checksum, so bad bytes cost only the piece that they are in.
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 
+from msgspec.structs import replace
+
 from overfly.dtn.index import Held
 from overfly.dtn.staging import StagedPiece
 from overfly.model import codec
@@ -18,7 +20,10 @@ from overfly.model.inputs.decoding import UNDECODABLE
 from overfly.model.ports import PIECES, SPOOLS, Disk
 
 PACK_PIECES, PACK_BYTES = 32, 128_000
-"""The most that a pack has. That bounds the cost of reading or relabelling one piece, and what one bad row takes."""
+"""The most that a pack has. That bounds the cost of reading or relabelling one piece, and what one bad row takes.
+
+It is too small for a file of its own on a real disk.
+"""
 _LABEL = Held | dict[int, Held]
 """A row's label: its one piece, or the pieces of a pack by their index."""
 
@@ -32,6 +37,14 @@ def pieces_in(label: bytes) -> list[Held]:
 def size_mb_of(label: bytes) -> float:
     """Return how much of its store a row of the bucket `PIECES` takes."""
     return sum(held.piece.size_mb for held in pieces_in(label))
+
+
+def unpack(label: bytes, data: bytes) -> list[tuple[bytes, bytes]]:
+    """Return the label and the bytes that each piece of a pack would have alone, or nothing if the row is no pack."""
+    with suppress(*UNDECODABLE):
+        packed = (held for held in pieces_in(label) if held.in_pack)
+        return [(codec.encode(replace(held, in_pack=None)), data[held.extent]) for held in packed]
+    return []
 
 
 def extents_in(bucket: str, label: bytes, size_bytes: int) -> list[range]:

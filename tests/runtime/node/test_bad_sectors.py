@@ -207,6 +207,25 @@ def test_pieces_that_a_bad_sector_hid_fit_the_store_when_they_come_back(
     assert not list((tmp_path / UNREADABLE).iterdir())
 
 
+@pytest.mark.parametrize("is_scrubbed", [False, True])
+@pytest.mark.parametrize("sector", range(1, 9))
+def test_a_pack_is_whole_again_once_a_bad_sector_in_it_yields(
+    tmp_path: Path, bad: Sectors, sector: int, is_scrubbed: bool
+) -> None:
+    output, hidden = Output("a", "cap", 1), random.Random(0).randbytes(30_000)
+    with closing(SqliteDisk(tmp_path)) as disk:
+        Node(disk).store().add(cut(output, hidden, 6, 3000, {}, 9e4))
+    spoil(tmp_path, bad, [sectors_of(tmp_path / DATABASE)[sector]])
+    with closing(start(tmp_path)) as disk:
+        if is_scrubbed:
+            Node(disk).store().scrub()
+            disk.sync()
+    bad.clear()
+    with closing(SqliteDisk(tmp_path, storage_mb=3000)) as disk:
+        assert Node(disk).store().read_whole(output) == hidden
+    assert not list((tmp_path / UNREADABLE).iterdir())
+
+
 @pytest.mark.parametrize("has_bad_sector", [False, True])
 def test_a_salvage_that_is_cut_off_at_any_rename_loses_nothing(
     tmp_path: Path, bad: Sectors, monkeypatch: pytest.MonkeyPatch, has_bad_sector: bool

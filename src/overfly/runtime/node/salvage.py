@@ -22,7 +22,7 @@ from contextlib import closing, contextmanager
 from itertools import islice
 from pathlib import Path
 
-from overfly.dtn.packs import size_mb_of
+from overfly.dtn.packs import size_mb_of, unpack
 from overfly.model.inventory import Row, damage_row
 from overfly.model.ports import DAMAGE, PARTS, PIECES, PRODUCTS, SEGMENTS, UNCLAIMED
 from overfly.runtime.durable import sync_folder
@@ -86,7 +86,10 @@ def salvage(folder: Path, finding: str, storage_mb: float = math.inf, cluster: s
     files = {path.name for path in (folder / BLOBS).iterdir()}
     with _replacement(folder, cluster) as new:
         taken: set[int] = set()
-        _fill(new, (b for b in _gather(aside, taken) if b[0].file is None or b[0].file in files))
+        for row, data in _gather(aside, taken):
+            if row.file is None or row.file in files:
+                _fill(new, [(row, data)])
+                taken.update(_digest(*piece) for piece in _unpacked(row, data))
         gone_through = [old for old in all_remains(folder) if _bring_back(old, folder, new, storage_mb)]
         (kept,) = new.execute("SELECT count(*) FROM blobs WHERE bucket != ?", (DAMAGE,)).fetchone()
         _fill(new, [(damage_row(finding, kept), b"")])
@@ -133,38 +136,54 @@ def _digest(row: Row, data: bytes | None) -> int:
     return row.checksum ^ zlib.crc32(data or b"")
 
 
+def _unpacked(row: Row, data: bytes | None) -> list[_Blob]:
+    """Return each piece of a pack as a row of its own, yet without a key. Any other row gives none."""
+    pieces = unpack(row.label, data or b"") if row.bucket == PIECES else []
+    return [(Row.of(PIECES, "", label), its_data) for label, its_data in pieces]
+
+
 def _bring_back(remains: Remains, folder: Path, db: sqlite3.Connection, storage_mb: float) -> bool:
     """Add to `db` what `remains` have gained since the last salvage, and return whether all of it could be read.
 
     Nothing that the node has written since is replaced, but a blob that it got with zeros in its data is. A piece
-    for which there is no room is left for a later salvage.
+    for which there is no room is left for a later salvage, so those of a pack come back one by one.
     """
     query = f"SELECT {ROW}, data FROM blobs WHERE bucket = ? AND key = ?"
-    had = remains.notes.taken.copy()
+    taken = remains.notes.taken
+    had = taken.copy()
     (serial,) = db.execute("SELECT max(0 + key) FROM blobs WHERE bucket = ?", (PIECES,)).fetchone()
     serial = serial or 0
     free_mb, remains.notes.waiting_mb = room_mb(db, storage_mb), 0.0
+
+    def restore(row: Row, key: str, data: bytes | None) -> None:
+        if file := row.file and secrets.token_hex(16):
+            os.link(remains.folder / BLOBS / str(row.file), folder / BLOBS / file)
+        _fill(db, [(Row.of(row.bucket, key, row.label, file), data)])
+
     try:
-        for row, data in _gather(remains.folder, remains.notes.taken):
+        for row, data in _gather(remains.folder, taken):
             if row.bucket not in _IRREPLACEABLE or (
                 row.file and not (remains.folder / BLOBS / row.file).exists()
             ):
                 continue
-            key, found = row.key, db.execute(query, row[:2]).fetchone()
-            if found and (Row._make(found[:-1]) != row or _digest(row, found[-1]) not in had):
-                if row.bucket != PIECES:
-                    continue
-                key = str(serial + 1)  # Its number has gone to another piece.
-            if row.bucket == PIECES:
-                size_mb = 0.0 if found and key == row.key else size_mb_of(row.label)
-                if size_mb > free_mb:
-                    remains.notes.waiting_mb += size_mb
-                    remains.notes.taken.remove(_digest(row, data))
-                    continue
-                serial, free_mb = max(serial, int(key)), free_mb - size_mb
-            if file := row.file and secrets.token_hex(16):
-                os.link(remains.folder / BLOBS / str(row.file), folder / BLOBS / file)
-            _fill(db, [(Row.of(row.bucket, key, row.label, file), data)])
+            found = db.execute(query, row[:2]).fetchone()
+            is_mended = found and Row._make(found[:-1]) == row and _digest(row, found[-1]) in had
+            if is_mended or (row.bucket != PIECES and not found):
+                taken.update(_digest(*piece) for piece in _unpacked(row, data))
+                restore(row, row.key, data)
+            elif row.bucket == PIECES:
+                packed = _unpacked(row, data)
+                for piece in [it for it in packed if _digest(*it) not in taken] if packed else [(row, data)]:
+                    if (size_mb := size_mb_of(piece[0].label)) > free_mb:
+                        remains.notes.waiting_mb += size_mb
+                        taken.discard(_digest(row, data))
+                        continue
+                    key = (
+                        str(serial + 1) if found or packed else row.key
+                    )  # Its number may have gone to another.
+                    serial, free_mb = max(serial, int(key)), free_mb - size_mb
+                    taken.add(_digest(*piece))
+                    restore(piece[0], key, piece[1])
     except OSError:
         return False
     finally:

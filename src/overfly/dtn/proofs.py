@@ -166,6 +166,7 @@ def _private_key(seed: bytes) -> Ed25519PrivateKey:
     return Ed25519PrivateKey.from_private_bytes(seed)
 
 
+@lru_cache(maxsize=8192)
 def _public_key(seed: bytes) -> bytes:
     return _private_key(seed).public_key().public_bytes_raw()
 
@@ -210,7 +211,7 @@ def _root(leaf: bytes, path: bytes) -> bytes:
 
 def _joined(one: bytes, other: bytes) -> bytes:
     """A leaf states its own place, so the order of two branches need not be told."""
-    return _hash(_BRANCH + min(one, other) + max(one, other))
+    return _hash(_BRANCH + one + other if one < other else _BRANCH + other + one)
 
 
 def _hash(data: bytes) -> bytes:

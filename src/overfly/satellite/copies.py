@@ -205,17 +205,23 @@ class CopyKeeper:
     def review(self) -> None:
         """Offer a spare of each piece that wants one on the contacts that are up, the most in want first."""
         self._recall_lost_copies()
-        self._never_copied = {h for h in self._never_copied if not h.other_holder and self._store.holds(h)}
-        self._counted_on = {
-            h: at for h, at in self._counted_on.items() if not h.other_holder and self._store.holds(h)
-        }
-        self._lost_s = {job: lost for job, lost in self._lost_s.items() if job in self._store.jobs}
-        self._wants = {held: self._wants.get(held) or _Want(self._host.now()) for held in self._wanting()}
+        if self._never_copied or self._counted_on or self._lost_s:
+            self._forget_what_has_gone()
+        if not (wanting := self._wanting()) and not self._wants and not self._lost_copies.has_any:
+            return
+        self._wants = {held: self._wants.get(held) or _Want(self._host.now()) for held in wanting}
         wanting = self._in_order(list(self._wants))
         self._offered = {c: self._offered.get(c, {}) for c in self._links.up.values()} if wanting else {}
         for contact in self._offered:
             self._offer(contact, wanting)
         self._lost_copies.write([copy for held in self._wants if (copy := self._lost_copy(held))])
+
+    def _forget_what_has_gone(self) -> None:
+        self._never_copied = {h for h in self._never_copied if not h.other_holder and self._store.holds(h)}
+        self._counted_on = {
+            h: at for h, at in self._counted_on.items() if not h.other_holder and self._store.holds(h)
+        }
+        self._lost_s = {job: lost for job, lost in self._lost_s.items() if job in self._store.jobs}
 
     def _lost_copy(self, held: Held) -> LostCopy | None:
         told_s = self._lost_s.get(held.job, {})
@@ -252,15 +258,17 @@ class CopyKeeper:
         return 2, held.other_holder_s
 
     def _wanting(self) -> list[Held]:
-        now_s = self._host.now()
+        outputs = (entry for own in self._store.jobs.values() for entry in own.items())
+        copied = (pieces for output, pieces in outputs if not self._has_never_left(output))
+        if not (kept := [held for pieces in copied for held in pieces.values() if not held.is_in_trail]):
+            return []
+        now_s, stations = self._host.now(), self._stations
         has_lost_touch, stale_s = self._has_lost_touch(), self._custody.copies.stale_s(BELIEVE_S, UNHEARD_S)
         wanting, in_doubt = list[Held](), list[Held]()
-        for held in self._store.everything():
-            if held.is_in_trail:
-                continue
+        for held in kept:
             if held.other_holder_s < stale_s or self._custody.copies.has_word_of_loss(held):
                 wanting.append(held)
-            elif held.other_holder in self._stations:
+            elif held.other_holder in stations:
                 wanting += [held] if self._lacks_copy_in_orbit(held) else []
             elif (has_lost_touch and held.other_holder_s < now_s) or self._is_stranded(held):
                 wanting.append(held)
@@ -269,7 +277,7 @@ class CopyKeeper:
         if in_doubt:
             down = self._links.find(GROUND, now_s, 0.0, ())
             wanting += in_doubt if down is None or down[-1].end_s > now_s + NEAR_GROUND_S else ()
-        return [h for h in wanting if not self._has_never_left(h.piece.output)]
+        return wanting
 
     def _lacks_copy_in_orbit(self, held: Held) -> bool:
         """Return whether this is a piece of a look whose only other holder is a station that is still believed in."""
@@ -281,8 +289,9 @@ class CopyKeeper:
 
     def _is_stranded(self, held: Held) -> bool:
         """Return whether a relayed piece must wait here for long on a detour, and no spare of it has been left yet."""
-        routes = () if held.resting else held.source_routes
-        return any(route.origin == held.other_holder and self._is_long_detour(route) for route in routes)
+        return not held.resting and any(
+            route.origin == held.other_holder and self._is_long_detour(route) for route in held.source_routes
+        )
 
     def _has_lost_touch(self) -> bool:
         """Return whether no crosslink is up, and those with two neighbours have failed since the last that was."""

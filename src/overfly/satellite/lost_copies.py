@@ -33,6 +33,10 @@ class LostCopies:
         self.found = [copy for copies in self._written.values() for copy in copies]
         """Those that were on the disk at the start, and have yet to be taken in."""
 
+    @property
+    def has_any(self) -> bool:
+        return bool(self._written)
+
     def write(self, copies: list[LostCopy]) -> None:
         """Make `copies` all that the disk has."""
         by_job: dict[str, list[LostCopy]] = {}

@@ -86,10 +86,9 @@ class OtherHolders:
     def lacks_all_word(self) -> bool:
         """Whether there has long been no word of some piece's other holder, and none from ground control."""
         since_s = self._host.now() - ASK_UNHEARD_S
-        unheard = (
+        return self._custody.copies.told_s < since_s and any(
             held.other_holder_s < since_s and not held.is_in_trail for held in self._store.everything()
         )
-        return self._custody.copies.told_s < since_s and any(unheard)
 
     def ask(self) -> None:
         """Ask about each piece of which there has been no word for long, or of which further holders were named."""

@@ -82,6 +82,7 @@ _CHECKS_PER_READ_AGAIN = 8
 """Unreadable sectors are tried again with one integrity check in this many, since a device may labour over each."""
 _FILE_MISSING = "one of its files is missing"
 _ONE = "FROM blobs WHERE bucket = ? AND key = ?"
+_INTO = "INTO blobs VALUES (?, ?, ?, ?, ?, ?)"
 _WITH_DATA = f"SELECT {ROW}, CAST(data AS BLOB) {_ONE}"
 
 
@@ -165,8 +166,10 @@ class SqliteDisk:
         file, inline = (data.name, None) if isinstance(data, Path) else (None, data)
         row = Row.of(bucket, key, label, file)
         with self._guard:
-            self._forget(bucket, key)
-            self._db.execute("INSERT OR REPLACE INTO blobs VALUES (?, ?, ?, ?, ?, ?)", (*row, inline))
+            # Most keys are new, and then one statement does.
+            if not self._db.execute(f"INSERT OR IGNORE {_INTO}", (*row, inline)).rowcount:
+                self._forget(bucket, key)
+                self._db.execute(f"INSERT OR REPLACE {_INTO}", (*row, inline))
             self._enter(row)
 
     def stage(self, data: bytes, on_done: Callable[[], None]) -> StagedFile | None:
@@ -238,6 +241,8 @@ class SqliteDisk:
     def sync(self) -> None:
         if self._db.in_transaction:
             self._commit()
+        if not self._unnamed:
+            return
         if len(self._unnamed) > _FILES_AT_ONCE:
             threading.Thread(target=self._unlink, args=[self._unnamed], daemon=True).start()
         else:

@@ -303,6 +303,7 @@ class NodeProcess:
         name, stats = self._name, self._stats
         stats[name, Stat.READY] = 1
         scrub_wall_s = SCRUB_WALL_S if self._fleet.is_station(name) else SATELLITE_SCRUB_WALL_S
+        site = core if isinstance(core, SiteCore) else None
         # Stagger the nodes' scrubs by their index, since a scrub syncs the disk and many nodes may share one device.
         for beat in itertools.count(self._fleet.index[name]):
             await host.clock.rest(ROUND_WALL_S - self._slack_wall_s, ROUND_WALL_S + self._slack_wall_s)
@@ -312,9 +313,9 @@ class NodeProcess:
             host.disk.sync()
             if beat % round(scrub_wall_s / ROUND_WALL_S) == 0:
                 host.disk.scrub()
-            stats[name, Stat.SERVING] = isinstance(core, SiteCore) and core.serving
+            stats[name, Stat.SERVING] = site is not None and site.serving
             # A site that has yet to hear a leader knows no better than it did before it started.
-            open_jobs = core.open_jobs if isinstance(core, SiteCore) else 0
+            open_jobs = site.open_jobs if site else 0
             known = stats[name, Stat.JOBS] if open_jobs is None else open_jobs
             stats[name, Stat.JOBS] = max(known, len(core.jobs()))
             stats[name, Stat.BEFORE_S] = host.now() + 2 * ROUND_WALL_S * host.speed

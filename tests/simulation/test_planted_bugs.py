@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.dtn.custody import Custody, Transit
+from overfly.dtn.packs import Reader
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.job_estimate import JobEstimate
 from overfly.ground.jobs.reviews import Reviews
@@ -31,8 +32,8 @@ def a_relayed_product(folder: Path, patch: Patch) -> Stage:
 def release_custody_on_sending(patch: Patch) -> None:
     send = Custody._send
 
-    def send_and_let_go(self: Custody, transit: Transit) -> None:
-        send(self, transit)
+    def send_and_let_go(self: Custody, transit: Transit, reader: Reader) -> None:
+        send(self, transit, reader)
         if not transit.held.resting and self._is_current(transit):
             self._store.release([transit.held])
 

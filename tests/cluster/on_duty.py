@@ -7,12 +7,18 @@ import sys
 from playwright.sync_api import Page, expect
 
 from overfly.client import Client
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.jobs.job_format import parse_job
 from overfly.model.operations.outage import PlannedOutage
 from overfly.runtime.cluster.credentials import HostBundle
 from overfly.runtime.release import release
+from overfly.studies.study import read_study
+from overfly.studies.variants import make_variants
+from overfly.workloads.faults import read_faults
+from overfly.workloads.workload import read_workload
 from tests.cluster.browser import page_at, sign_in
 from tests.cluster.fleets import eventually
-from tests.cluster.hosts import Hosts
+from tests.cluster.hosts import Hosts, command
 from tests.fleets import JOB
 
 REASON = "<img src=x> & a drill"
@@ -35,6 +41,7 @@ def lose_a_host_and_then_the_leader(hosts: Hosts, victim: str) -> None:
             expect(page.locator("#readiness tr", has_text=leader)).to_contain_text("does not hear it")
             eventually(lambda: client.fleet_status().leader not in (None, leader))
             _use_the_controls(client, page)
+        _export(hosts, client, victim)
 
 
 def _lose(hosts: Hosts, client: Client, page: Page, victim: str) -> None:
@@ -83,3 +90,14 @@ def _use_the_controls(client: Client, page: Page) -> None:
     page.get_by_role("button", name="Sign out").click()
     expect(page.get_by_label("Token")).to_be_visible()
     assert page.evaluate("sessionStorage.length") == 0
+
+
+def _export(hosts: Hosts, client: Client, victim: str) -> None:
+    nodes = next(host.nodes for host in client.fleet_status().hosts if host.name == victim)
+    eventually(lambda: any(it.node in nodes for it in client.logbook(1e9, outages=True).outages))
+    command("export", "--data", hosts.bundles, "--out", out := hosts.folder / "week")
+    (line,) = read_workload(out / "workload.jsonl")
+    fleet = load_fleet(hosts.fleet)
+    assert parse_job(line.job, fleet) == client.history("unwanted").job and line.cancel_at_s > line.at_s
+    assert set(nodes) & {fault.node for fault in read_faults(out / "faults.jsonl", fleet)}
+    assert len(make_variants(read_study(out / "study.toml", {"fleet": hosts.fleet}))) == 5

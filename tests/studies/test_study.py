@@ -1,6 +1,7 @@
 """Whole studies of a small fleet, through the command and through Python."""
 
 import json
+import re
 import signal
 import subprocess
 import sys
@@ -129,3 +130,16 @@ def test_nodes_runs_and_other_commands_load_neither_dask_nor_pandas():
     ).stdout.split()
     assert "numba" in loaded
     assert not {"dask", "distributed", "pandas", "pyarrow"} & set(loaded)
+
+
+def test_purchases_are_ranked_by_the_minutes_that_they_save(tmp_path):
+    told = overfly("study", *SHORT, "--purchases", "--quick", "--seeds", 1, "--out", tmp_path).stdout
+    heading, *ranked = (re.split(r"  +", line) for line in told.split("\n\n")[-1].splitlines())
+    assert heading[1] == "minutes saved, p95" and ranked[0][0] in (tmp_path / "study.html").read_text()
+    summary = pd.read_csv(tmp_path / "summary.csv").query("metric == 'wait_p95_min' and pairs > 0")
+    saved = {row[0].partition(" ")[2]: float(row[1]) for row in ranked}
+    assert saved == pytest.approx(dict(zip(summary["label"], -summary["change"], strict=True)), abs=0.06)
+    assert list(saved.values()) == sorted(saved.values(), reverse=True) and len(set(saved.values())) > 2
+    assert all(
+        any(word in name for name in saved) for word in ("processing", "terminal", "antenna", "stations")
+    )

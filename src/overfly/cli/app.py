@@ -13,6 +13,7 @@ from overfly.cli import (
     contacts,
     demand,
     demo,
+    export,
     first_files,
     fleet,
     forecast,
@@ -82,7 +83,7 @@ _SPREADING = "Run a fleet on many hosts"
 _LOOKING = "Inspect jobs, runs and contact plans"
 
 _add(app, demo.demo, first_files.init, fleet.up, fleet.run, fleet.simulate, fleet.check, panel=_RUNNING)
-_add(app, study.study, panel=_RUNNING)
+_add(app, study.study, export.export, panel=_RUNNING)
 _add(app, backups.backup, backups.restore, backups.accept_loss, backups.reclaim, panel=_RUNNING)
 _add(app, order.order, jobs.submit, jobs.list_jobs, status.status, panel=_ORDERING)
 _add(

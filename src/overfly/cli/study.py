@@ -28,6 +28,10 @@ def study(
         list[str] | None,
         _what("An axis of a grid: 'crosslink.terminals = 2, 3', 'load = 1, 2' or 'churn = 0, 0.05'."),
     ] = None,
+    purchases: Annotated[
+        bool | None,
+        _what("Rank more processing, terminals, antennas and stations by the minutes that each saves."),
+    ] = None,
     base: Annotated[list[str] | None, _what("A change for every run, the baseline's too.")] = None,
     workload: Annotated[
         Path | None, _what("A workload file. Without one, each seed generates its own.")
@@ -76,6 +80,7 @@ def study(
         "fleet": fleet,
         "variants": _by_name(variant) if variant else None,
         "vary": vary or None,
+        "purchases": purchases,
         "base": base or None,
         "workload": workload,
         "jobs_per_day": jobs_per_day,

@@ -10,7 +10,7 @@ const cell = (content, tone = "") => html("td", { class: tone }, content);
 const row = (name, ...cells) => html("tr", {}, html("th", { scope: "row" }, name), cells);
 const percent = (share) => `${Math.round(100 * share)}%`;
 const fill = (panel, rows, otherwise) =>
-  show($(`${panel} tbody`), rows.length ? rows : [html("tr", {}, html("td", { class: "empty", colspan: 5 }, otherwise))]);
+  show($(`${panel} tbody`), rows.length ? rows : [html("tr", {}, html("td", { class: "empty", colspan: 6 }, otherwise))]);
 
 function lastWord({ heard_s, is_silent }, nowS) {
   if (!is_silent) return heard_s === null ? cell("none yet", "dim") : cell("just now", "good");
@@ -25,7 +25,8 @@ export function drawStatus({ now_s, leader, hosts, sites, use, binds, refusals, 
   fill("#readiness", sites.map(({ name, host, not_ready }) =>
     row(name === leader ? `${name} ★` : name, cell(host), not_ready ? cell(`not ready: ${not_ready}`, "warn") : cell("ready", "good"))));
   const gauge = (share) => [cell(percent(share)), cell(bar(share, share >= FULL_SHARE ? "warn" : "busy"), "gauge")];
-  const uses = Object.entries(use).map(([kind, { mean, busiest }]) => row(kind, ...gauge(mean), ...gauge(busiest)));
+  const uses = Object.entries(use).map(([kind, { mean, busiest, bound }]) =>
+    row(kind, ...gauge(mean), ...gauge(busiest), cell(percent(bound), kind === binds ? "warn" : "dim")));
   fill("#use", uses, "Nothing has been measured yet.");
   $("#use small").textContent = binds ? `the ${binds} bind` : uses.length ? "nothing binds" : "";
   fill("#refusals", refusals.map(({ cause, count: jobs, last_s, reason }) =>

@@ -7,7 +7,7 @@ from itertools import pairwise
 from overfly.model.jobs.history import Revision
 from overfly.model.operations.incident import Incident
 from overfly.reports.explanation import Cost
-from overfly.reports.incidents import headline
+from overfly.reports.incident_text import headline
 
 _LEAST_S = 6
 """A smaller cost would be shown as no minutes."""

@@ -5,6 +5,7 @@ from html import escape
 
 from overfly.model.operations.latency import CAUSES, UNKNOWN, LatencyReport, Split
 from overfly.model.operations.logbook import Extract
+from overfly.model.operations.use import FULL_SHARE
 from overfly.reports.report import document
 from overfly.reports.status import unread, verdict
 from overfly.reports.style import COLOURS
@@ -65,14 +66,15 @@ def latency_page(report: LatencyReport, span: str, logbook: Extract | None = Non
 def _of_the_fleet(logbook: Extract) -> Iterator[str]:
     if logbook.use:
         yield f"<h2>What binds</h2><b>{verdict(logbook.use, logbook.binds)}</b>"
-        yield "Each figure is the share that was reserved. For links and antennas, it is of the time in contact."
+        yield f"A kind binds while it is the most used of those whose busiest tenth is {FULL_SHARE:.0%} reserved."
         rows = "".join(
-            f"<tr><th>{escape(kind)}</th><td>{use.mean:.0%}</td><td>{use.busiest:.0%}</td><td>"
+            f"<tr><th>{escape(kind)}</th><td>{use.mean:.0%}</td><td>{use.busiest:.0%}</td>"
+            f"<td>{use.bound:.0%}</td><td>"
             f'<i class="used" style="width:{use.mean:.1%}"></i>'
             f'<i class="busiest" style="width:{use.busiest - use.mean:.1%}"></i></td></tr>'
             for kind, use in logbook.use.items()
         )
-        yield _plain_table(("", "used", "busiest tenth", ""), rows)
+        yield _plain_table(("", "used", "busiest tenth", "time binding", ""), rows)
     if logbook.refusals:
         yield "<h2>Refusals</h2>They are counted by whole hours."
         rows = "".join(

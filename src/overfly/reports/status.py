@@ -24,8 +24,11 @@ def render(status: FleetStatus, epoch: datetime) -> list[str]:
         *((it.name, it.host, f"NO: {it.not_ready}" if it.not_ready else "yes") for it in status.sites),
     )
     if status.use:
-        rows = ((kind, f"{use.mean:.0%}", f"{use.busiest:.0%}") for kind, use in status.use.items())
-        lines += _table(("LAST HOUR", "USED", "BUSIEST TENTH"), *rows)[:-1]
+        rows = (
+            (kind, f"{use.mean:.0%}", f"{use.busiest:.0%}", f"{use.bound:.0%}")
+            for kind, use in status.use.items()
+        )
+        lines += _table(("LAST HOUR", "USED", "BUSIEST TENTH", "TIME BINDING"), *rows)[:-1]
         lines += [verdict(status.use, status.binds), ""]
     if status.refusals:
         lines += _table(
@@ -39,8 +42,8 @@ def render(status: FleetStatus, epoch: datetime) -> list[str]:
 
 def verdict(use: Mapping[str, Use], binds: str | None) -> str:
     if binds is None:
-        return "No resource binds: even the busiest tenth of each kind has room."
-    return f"The {binds} bind: their busiest tenth is {use[binds].busiest:.0%} used."
+        return "No resource binds."
+    return f"The {binds} bind most: for {use[binds].bound:.0%} of the time."
 
 
 def unread(sites: Sequence[str]) -> str:

@@ -8,6 +8,7 @@ from pathlib import Path
 from overfly.model.inputs.own_files import refuse_taken
 from overfly.studies.child import Failure
 from overfly.studies.plots import plots
+from overfly.studies.ranking import ranking
 from overfly.studies.results import Results
 from overfly.studies.table import rows
 
@@ -98,6 +99,9 @@ def _page(results: Results, drawn: Mapping[str, str], problems: Sequence[str]) -
     )
     body = [f"<h1>{title}</h1>", *(f"<pre>{escape(problem)}</pre>" for problem in problems)]
     body.append(f"<ul>{''.join(f'<li>{escape(note)}</li>' for note in (*results.notes, _KEY))}</ul>")
+    if results.study.purchases:
+        heading, *ranked = ranking(results.summary)
+        body.append(f"<table>{_line('th', heading)}{''.join(_line('td', row) for row in ranked)}</table>")
     for metric in results.metrics:
         heading, *variants = rows(results, metric)
         lines = [_line("th", ["", *heading[1:]]), *(_line("td", row) for row in variants)]

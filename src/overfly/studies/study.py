@@ -50,6 +50,8 @@ class Study(Struct, frozen=True, forbid_unknown_fields=True):
     """Changes, such as `crosslink.terminals = 3`, that are applied to the baseline and to every variant."""
     variants: dict[str, str | list[str]] = {}
     """Alternatives to the baseline, as a map from each one's name to the changes that define it."""
+    purchases: bool = False
+    """Whether to add variants with more processing, terminals, antennas and stations, and rank all by time saved."""
     vary: list[str] = []
     """The axes of a grid. Every combination of their values is run, for the baseline and for each named variant."""
     target_min: Positive | None = None
@@ -92,6 +94,10 @@ def read_study(path: Path | None, settings: Mapping[str, Any]) -> Study:
         ) from None
     if study.workload and study.generate:
         raise InputError(f"{place}: `generate` does not apply to a `workload` file; remove one of them")
+    if study.purchases and study.target_min:
+        raise InputError(
+            f"{place}: `purchases` are ranked at one load, and `target_min` varies it; remove one of them"
+        )
     if study.quick and study.check:
         raise InputError(f"{place}: a `quick` run leaves no record for `check` to read; remove one of them")
     return study

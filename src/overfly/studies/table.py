@@ -3,6 +3,7 @@
 import math
 from typing import Any
 
+from overfly.studies.ranking import ranking
 from overfly.studies.results import Metric, Results
 
 
@@ -21,6 +22,11 @@ def rows(results: Results, metric: Metric) -> list[list[str]]:
 
 def as_text(results: Results) -> str:
     tables = [rows(results, metric) for metric in results.metrics]
+    ranked = [_aligned([ranking(results.summary)])] if results.study.purchases else []
+    return "\n\n".join([_aligned(tables), "\n".join(results.notes), *ranked])
+
+
+def _aligned(tables: list[list[list[str]]]) -> str:
     widths = [
         max(map(len, column)) for column in zip(*(row for table in tables for row in table), strict=True)
     ]
@@ -29,7 +35,7 @@ def as_text(results: Results) -> str:
         cells = (cell.rjust(width) for cell, width in zip(row[1:], widths[1:], strict=True))
         return "   ".join([row[0].ljust(widths[0]), *cells]).rstrip()
 
-    return "\n\n".join([*("\n".join(map(line, table)) for table in tables), "\n".join(results.notes)])
+    return "\n\n".join("\n".join(map(line, table)) for table in tables)
 
 
 def _row(row: dict[str, Any], decimals: int) -> list[str]:

@@ -20,6 +20,7 @@ from overfly.model.inputs.fields import convert
 from overfly.model.jobs.job_format import parse_job
 from overfly.studies.changes import Change, Table, describe, is_number, parse_axis, parse_change
 from overfly.studies.inputs import FAULTS, FLEET, WORKLOAD, Inputs, first_hours, valid_jobs
+from overfly.studies.purchases import purchases
 from overfly.studies.study import Generator, Study
 from overfly.workloads.faults import read_faults, read_variation
 from overfly.workloads.generate import make_workload
@@ -83,6 +84,7 @@ def make_variants(study: Study) -> list[Variant]:
         for name, texts in study.variants.items()
     }
     source = _Source(study)
+    named = source.purchases() | named if study.purchases else named
     baseline = source.variant(BASELINE, [], ())
     grid = [source.variant(BASELINE, [], point) for point in itertools.product(*axes)]
     baseline = next((variant for variant in grid if variant.inputs == baseline.inputs), baseline)
@@ -137,6 +139,9 @@ class _Source:
         except InputError as error:
             blame = f"with {', '.join(f'`{change}`' for change in applied)}: " if applied else ""
             raise InputError(f"{place}{blame}{error}") from None
+
+    def purchases(self) -> dict[str, list[Change]]:
+        return purchases(load_fleet(Path(self._study.fleet)), self._document)
 
     def _inputs(self, document: Table, conditions: Table) -> Inputs:
         study = self._study

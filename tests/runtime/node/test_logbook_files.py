@@ -31,6 +31,10 @@ def test_pages_are_read_again_unless_they_are_damaged_or_old(tmp_path: Path) -> 
     (again := Logbook()).bind(read_pages(tmp_path))
     extract = again.extract(0, 3 * PAGE_S)
     assert extract == logbook.extract(0, 3 * PAGE_S)
-    assert (extract.use["antennas"], extract.binds, len(extract.refusals)) == (Use(0.2, 0.9), "antennas", 1)
+    assert (extract.use["antennas"], extract.binds, len(extract.refusals)) == (
+        Use(0.2, 0.9, 1),
+        "antennas",
+        1,
+    )
     again.note_refusal(KEPT_S + PAGE_S, "paused", "for another")
     asyncio.run(kept_until(again, tmp_path, {"1.json", "2.json", f"{KEPT_S // PAGE_S + 1}.json"}))

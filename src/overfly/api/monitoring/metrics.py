@@ -117,7 +117,7 @@ class _Use(Collector):
             ("use_busiest", "The same for the busiest tenth.", [it.busiest for it in use.values()]),
             (
                 "binds",
-                "1 for the most used kind whose busiest tenth is full.",
+                "1 for the kind that has bound for longest in that hour.",
                 [it == hour.binds for it in use],
             ),
         ):

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Mapping
 from msgspec import Struct
 
 from overfly.model.operations.logbook import KEPT_S, Extract, Refusals, SeenOutage, by_cause
-from overfly.model.operations.use import Use, binding, mean_use
+from overfly.model.operations.use import Use, binding, judged, mean_use
 
 PAGE_S = 3600
 _REASON_CHARACTERS = 500
@@ -38,7 +38,7 @@ class Logbook:
         refusals[cause] = Refusals(cause, count + 1, at_s, reason[:_REASON_CHARACTERS])
 
     def note_use(self, at_s: float, use: Mapping[str, Use]) -> None:
-        self._write_on(at_s).use.append((at_s, dict(use)))
+        self._write_on(at_s).use.append((at_s, judged(use)))
 
     def note_outage(self, outage: SeenOutage) -> None:
         self._write_on(outage.noted_s).outages[outage.id] = outage

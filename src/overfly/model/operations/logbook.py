@@ -41,7 +41,7 @@ class Extract(Struct, frozen=True):
     """By kind of resource. It is empty if there are no `samples`."""
     samples: int = 0
     binds: str | None = None
-    """The most used of the kinds whose busiest tenth is full, if any is."""
+    """The kind that has bound for longest, if that was for a tenth of the time or more."""
     outages: tuple[SeenOutage, ...] = ()
     unread_sites: tuple[str, ...] = ()
     """The control sites that did not answer. What happened while they led is missing."""

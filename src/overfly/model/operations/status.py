@@ -70,6 +70,6 @@ class FleetStatus(Struct, frozen=True):
     use: dict[str, Use]
     """That of the last hour, by kind of resource."""
     binds: str | None
-    """The most used of the kinds whose busiest tenth is full, if any is."""
+    """The kind that has bound for longest, if that was for a tenth of the time or more."""
     unread_sites: tuple[str, ...]
     """The control sites that did not answer. `refusals` and `use` lack the times at which they led."""

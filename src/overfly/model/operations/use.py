@@ -4,12 +4,15 @@ from collections.abc import Mapping, Sequence
 from statistics import fmean
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 KINDS = ("cameras", "processors", "crosslinks", "antennas", "stores")
 SAMPLE_S = 300
 """The leader looks this often at what is reserved until its next look."""
 FULL_SHARE = 0.8
 """Jobs queue for a resource that is used this much."""
+LASTING_SHARE = 0.1
+"""A kind that binds for less of the time than this does not count as binding."""
 
 
 class Use(Struct, frozen=True):
@@ -18,6 +21,8 @@ class Use(Struct, frozen=True):
     mean: float
     busiest: float
     """The same for the tenth of them that is busiest at each moment."""
+    bound: float = 0
+    """The share of the time in which this kind has bound, as the most used of those whose busiest tenth was full."""
 
 
 def mean_use(samples: Sequence[tuple[Mapping[str, Use], int]]) -> dict[str, Use]:
@@ -27,12 +32,20 @@ def mean_use(samples: Sequence[tuple[Mapping[str, Use], int]]) -> dict[str, Use]
         kind: Use(
             round(fmean([use[kind].mean for use, _ in samples], weights), 4),
             round(fmean([use[kind].busiest for use, _ in samples], weights), 4),
+            round(fmean([use[kind].bound for use, _ in samples], weights), 4),
         )
         for kind in (KINDS if any(weights) else ())
     }
 
 
+def judged(sample: Mapping[str, Use]) -> dict[str, Use]:
+    """Return one moment's sample, with `bound` set for the kind that binds then."""
+    full = (kind for kind, use in sample.items() if use.busiest >= FULL_SHARE)
+    binds = max(full, key=lambda kind: sample[kind].mean, default=None)
+    return {kind: replace(use, bound=float(kind == binds)) for kind, use in sample.items()}
+
+
 def binding(use: Mapping[str, Use]) -> str | None:
-    """Return the kind that binds: the most used of those whose busiest tenth is full. None means that all have room."""
-    full = (kind for kind, its in use.items() if its.busiest >= FULL_SHARE)
-    return max(full, key=lambda kind: use[kind].mean, default=None)
+    """Return the kind that has bound for longest. So idle hours do not hide what the busy ones were short of."""
+    lasting = (kind for kind, its in use.items() if its.bound >= LASTING_SHARE)
+    return max(lasting, key=lambda kind: use[kind].bound, default=None)

@@ -118,6 +118,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [schedules and forecasts](schedules-and-forecasts.md) | handing out each node's hours ahead, and taking in denied passes and GRIB |
 | [the map](map.md), [habits](habits.md), [paced batches](paced-batches.md) | ordering in a browser; dates, titles and a light client; a batch over its fair share |
 | [studies](studies.md) | comparing fleets over seeds, and running them on Dask |
+| [the operator's view](the-operators-view.md) | knowing that a host is dead; a rule for what binds; exporting the demand |
 | [console](console.md), [what it did not know](bugs/the-console-said-what-it-did-not-know.md) | showing what only the leader knows, and no more |
 | [live latency](live-latency.md) | splitting a running fleet's waits by cause and by customer |
 | [contact formats](contact-formats.md) | exports for ION and HDTN |

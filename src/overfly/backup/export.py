@@ -2,14 +2,13 @@
 
 from bisect import bisect_left
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from msgspec import Struct
 
 from overfly.client import Client
 from overfly.model.calls.backup import Snapshot
-from overfly.model.errors import Gone, InputError
+from overfly.model.errors import Gone, InputError, Refused
 from overfly.model.inputs.own_files import is_foreign, refuse_taken
 from overfly.model.jobs.history import JobHistory
 from overfly.model.jobs.job import JobRecord
@@ -21,7 +20,6 @@ WORKLOAD, FAULTS, STUDY = "workload.jsonl", "faults.jsonl", "study.toml"
 _SIGN = "# Written by `overfly export`."
 _DISORDER_S = 3600
 """The archive is in the order in which ends were written, which may be this much later than they happened."""
-_AT_ONCE = 4
 
 
 class Exported(Struct, frozen=True):
@@ -80,13 +78,12 @@ def _histories(
     def history_of(key: str) -> JobHistory | None:
         try:
             return client.history(key)
-        except Gone:
+        except (Gone, Refused):  # It has expired, or was found again after a loss.
             return None
 
     numbers = range(1, snapshot.segments + 1)
     keys = {change.job.key for change in snapshot.jobs if is_wanted(change.job)}
-    with ThreadPoolExecutor(_AT_ONCE) as pool:
-        yield from pool.map(history_of, sorted(keys))
+    yield from map(history_of, sorted(keys))
     for number in numbers[bisect_left(numbers, True, key=may_have_any) :]:
         for job in client.segment(number):
             if is_wanted(record := job.history.record) and record.key not in keys:

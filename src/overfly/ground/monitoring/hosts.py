@@ -50,9 +50,12 @@ class HostWatch:
 
     def hear(self, caller: str, release: str, boot_s: float) -> None:
         name, now_s = self.host_of(caller), self._host.now()
-        if self._has_fallen_silent(name) or self._boot_s.get(name, boot_s) != boot_s:
+        if name == self.host_of(self._host.name):
+            return  # The caller is a node that has yet to join.
+        known_s = self._boot_s.get(name, boot_s)
+        if self._has_fallen_silent(name) or known_s < boot_s:
             self._past.append(self._silence(name, now_s + self._limit_s))
-        self._words[name], self._boot_s[name] = HostWord(release, now_s), boot_s
+        self._words[name], self._boot_s[name] = HostWord(release, now_s), max(known_s, boot_s)
 
     def words(self) -> dict[str, HostWord]:
         return self._words | {self.host_of(self._host.name): HostWord(self._release, self._host.now())}

@@ -95,9 +95,9 @@ def test_a_loan_that_overfills_a_store_is_not_saved_before_a_plan_that_has_found
 ) -> None:
     save, review, may_save, excess_mb = LiveJobs._save, Loans.review, Future[None](), {}
 
-    async def save_later(jobs: LiveJobs, asked: Save) -> None:
+    async def save_later(jobs: LiveJobs, asked: Save, *more: int) -> None:
         await may_save
-        await save(jobs, asked)
+        await save(jobs, asked, *more)
 
     monkeypatch.setattr(LiveJobs, "_save", save_later)
     monkeypatch.setattr(Loans, "review", lambda loans, _: review(loans, excess_mb))
@@ -159,14 +159,14 @@ def test_no_loan_is_written_before_an_earlier_write_which_may_have_freed_its_roo
 ) -> None:
     stage, over = with_a_lone_piece(tmp_path), Future[None]()
     writer = stage.ground_control.sequencer.writer
-    commit = writer._commit
+    commit = writer._try_to_commit
 
     async def hold_up(put: dict[str, bytes], delete: tuple[str, ...], expect: dict[str, int]) -> int:
         if UNLOGGED + "slow" in delete:
             await over
         return await commit(put, delete, expect)
 
-    monkeypatch.setattr(writer, "_commit", hold_up)
+    monkeypatch.setattr(writer, "_try_to_commit", hold_up)
     spawn(writer.mark_logged("slow"))
     while not lent_mb(stage):
         stage.run(10)

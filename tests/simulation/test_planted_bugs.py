@@ -54,7 +54,7 @@ def a_leader_cut_off_while_it_plans(folder: Path, patch: Patch) -> Stage:
 def acknowledge_before_the_commit(patch: Patch) -> None:
     commit = FencedWriter.save
 
-    async def commit_later(self: FencedWriter, job: tuple[JobRecord, LiveJob | None]) -> None:
+    async def commit_later(self: FencedWriter, job: tuple[JobRecord, LiveJob | None], **_: int) -> None:
         if job[1] is None or job[1].plan.revision > 1:
             return await commit(self, job)
 
@@ -81,10 +81,10 @@ def a_leader_paused_for_hours(folder: Path, patch: Patch) -> Stage:
 def write_without_the_fence(patch: Patch) -> None:
     async def commit(
         self: FencedWriter, put: dict[str, bytes], delete: tuple[str, ...] = (), absent: object = None
-    ) -> None:
-        await self._records.commit({}, put, delete)
+    ) -> int | None:
+        return await self._records.commit({}, put, delete)
 
-    patch.setattr(FencedWriter, "_commit", commit)
+    patch.setattr(FencedWriter, "_try_to_commit", commit)
 
 
 def a_command_to_join_two_captures(folder: Path, patch: Patch) -> Stage:

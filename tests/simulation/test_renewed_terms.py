@@ -13,9 +13,9 @@ def test_a_first_submission_that_the_old_term_has_saved_is_not_called_a_repeat(
 ) -> None:
     stage, save = Stage(tmp_path, chain()), FencedWriter.save
 
-    async def save_and_renew(writer: FencedWriter, *jobs: object) -> None:
+    async def save_and_renew(writer: FencedWriter, *jobs: object, **more: int) -> None:
         monkeypatch.undo()
-        await save(writer, *jobs)
+        await save(writer, *jobs, **more)
         stage.ground_control.term.renew()
 
     monkeypatch.setattr(FencedWriter, "save", save_and_renew)

@@ -69,11 +69,11 @@ def once_admitting(
         return once_sent(patch, NewJob, act)
     begin, found = getattr(*method), []
 
-    def begin_and_act(*given: object) -> object:
+    def begin_and_act(*given: object, **more: object) -> object:
         if not found:
             found.append(shard := owner(stage, "a"))
             stage.world.timeline.after(0, partial(act, shard))
-        return begin(*given)
+        return begin(*given, **more)
 
     patch.setattr(*method, begin_and_act)
     return found

@@ -49,7 +49,7 @@ class Leader:
 
     def handle(self, message: msg.Message) -> None:
         sequencer = self.sequencer
-        if isinstance(message, msg.Admit | msg.StationReport):
+        if isinstance(message, msg.StationReport):
             self.state.tell_of_stations()
         elif isinstance(message, msg.Heartbeat) and not self.state.is_as_told(message):
             self.state.tell_of_stations()

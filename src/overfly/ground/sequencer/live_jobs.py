@@ -234,6 +234,7 @@ class LiveJobs:
                 self.on_new_plan(record.key)
             self.saved[record.key].record = record
             if is_new and job.live and (owner := self._shards.of(record.key)).has_inherited:
+                self._state.tell_of_stations()
                 owner.send(NewJob(record, job.live))
             if job.live:
                 self.sources.changed(record)

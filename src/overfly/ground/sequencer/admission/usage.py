@@ -5,6 +5,7 @@ Nothing is stored for this. A new leader adds up the jobs that it reads from the
 
 from collections import Counter, defaultdict
 from collections.abc import Container, Iterable
+from itertools import repeat
 from operator import add
 from typing import NamedTuple
 
@@ -21,10 +22,11 @@ from overfly.resources.ledger import Ledger
 
 PROCESSORS, CROSSLINKS, ANTENNAS = POOLS = range(3)
 """The kinds of resource whose time is added up over the whole fleet."""
+_POOL_OF = {tl.COMPUTE: PROCESSORS, tl.TRANSMIT: CROSSLINKS}
 _BIN_S = 60
 
-_Seconds = dict[tuple[int, int], int]
-"""The time that is reserved, by pool and by bin."""
+_Seconds = dict[int, int]
+"""The time that is reserved, by the bin's number times the number of pools, plus the pool."""
 
 
 class Use(NamedTuple):
@@ -53,10 +55,12 @@ class _Reserved(NamedTuple):
 class Usage:
     def __init__(self, fleet: Fleet, ledger: Ledger) -> None:
         self._fleet, self._ledger = fleet, ledger
+        self._stations = {station.name for station in fleet.stations}
         terminals = np.array([fleet.capabilities[satellite.name].terminals for satellite in fleet.satellites])
-        self._is_ground_radio = np.zeros(len(ledger.resources.ids), np.bool_)
+        self._ground_radios = set(
+            (ledger.resources.first[TRANSMITTER, : len(terminals)] + terminals).tolist()
+        )
         """A satellite's ground radio follows its terminals. Its time measures the use of the stations' antennas."""
-        self._is_ground_radio[ledger.resources.first[TRANSMITTER, : len(terminals)] + terminals] = True
         self.jobs, self.data_mb = Counter[str](), Counter[str]()
         """By owner: how many jobs count against the quota, and their data."""
         self.all_data_mb = 0
@@ -143,9 +147,10 @@ class Usage:
     def of_pool(self, owner: str, pool: int, start_s: float, span_s: int) -> Use:
         """Return the use of a pool in a span, which is taken to begin on a whole minute."""
         first = int(start_s // _BIN_S)
-        bins = [(pool, number) for number in range(first, first + span_s // _BIN_S)]
-        own = self._own.get(owner, {})
-        return Use(sum(own.get(key, 0) for key in bins), sum(self._all.get(key, 0) for key in bins))
+        keys = range(first * len(POOLS) + pool, (first + span_s // _BIN_S) * len(POOLS), len(POOLS))
+        return Use(
+            *(sum(map(totals.get, keys, repeat(0))) for totals in (self._own.get(owner, {}), self._all))
+        )
 
     def of_cameras(self, owner: str, windows: Iterable[tuple[int, float, float]]) -> Use:
         """Return the use of the cameras in these windows, each of which is a satellite's number, a start and an end."""
@@ -172,21 +177,21 @@ class Usage:
     def _reserved_by(self, owner: str, plan: Plan) -> _Reserved:
         rows, resources = self._ledger.unpack(plan.reservations), self._ledger.resources
         rows = rows[rows[:, tl.RESOURCE] < resources.exclusive_count]
-        purpose, is_downlink = rows[:, tl.PURPOSE], self._is_ground_radio[rows[:, tl.RESOURCE]]
-        seconds = Counter[tuple[int, int]]()
-        uses = purpose == tl.COMPUTE, (purpose == tl.TRANSMIT) & ~is_downlink, is_downlink
-        for pool, is_use in zip(POOLS, uses, strict=True):
-            for start_s, end_s in rows[is_use][:, [tl.START, tl.END]].tolist():
-                for number in range(start_s // _BIN_S, -(-end_s // _BIN_S)):
-                    seconds[pool, number] += min(end_s, (number + 1) * _BIN_S) - max(start_s, number * _BIN_S)
-        captures = rows[purpose == tl.CAPTURE][:, [tl.RESOURCE, tl.START, tl.END]].tolist()
+        seconds, captures = defaultdict[int, int](int), []
+        for resource, start_s, end_s, purpose in rows[
+            :, [tl.RESOURCE, tl.START, tl.END, tl.PURPOSE]
+        ].tolist():
+            if purpose == tl.CAPTURE:
+                captures.append(_Capture(resources.node.item(resource), start_s, end_s, plan.job, owner))
+            elif (pool := ANTENNAS if resource in self._ground_radios else _POOL_OF.get(purpose)) is not None:
+                while start_s < end_s:
+                    until_s = min(end_s, (start_s // _BIN_S + 1) * _BIN_S)
+                    seconds[start_s // _BIN_S * len(POOLS) + pool] += until_s - start_s
+                    start_s = until_s
         return _Reserved(
             owner,
             seconds,
-            [
-                _Capture(int(resources.node[camera]), start_s, end_s, plan.job, owner)
-                for camera, start_s, end_s in captures
-            ],
+            captures,
             product_bytes(self._fleet.settings, plan.tasks[-1].size_mb, plan.tasks[-1].op),
             self._station_bytes(plan),
         )
@@ -194,15 +199,15 @@ class Usage:
     def _station_bytes(self, plan: Plan) -> Counter[str]:
         """A station keeps what it makes or is brought until the job ends. It is charged for each such output whole."""
         fleet, sizes = self._fleet, Counter[str]()
-        size_of = {task.output: output_bytes(fleet.settings, task.size_mb) for task in plan.tasks}
-        size_of[plan.tasks[-1].output] = product_bytes(
-            fleet.settings, plan.tasks[-1].size_mb, plan.tasks[-1].op
-        )
-        places = {(task.node, task.output) for task in plan.tasks}
-        places.update((hop.to, transfer.output) for transfer in plan.transfers for hop in transfer.route)
+        places = {(task.node, task.output) for task in plan.tasks if task.node in self._stations}
+        hops = ((hop.to, it.output) for it in plan.transfers for hop in it.route if hop.to in self._stations)
+        places.update(hops)
+        tasks, last = {task.output: task for task in plan.tasks}, plan.tasks[-1]
         for node, output in places:
-            if fleet.is_station(node):
-                sizes[node] += size_of.get(output, 0)
+            if output == last.output:
+                sizes[node] += product_bytes(fleet.settings, last.size_mb, last.op)
+            elif output in tasks:
+                sizes[node] += output_bytes(fleet.settings, tasks[output].size_mb)
         return sizes
 
 

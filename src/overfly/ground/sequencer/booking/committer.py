@@ -142,25 +142,19 @@ class Committer:
         ledger, rows = self.ledger, np.concatenate(list(map(self.ledger.unpack, change)))
         if not len(stores := rows[rows[:, tl.FLAGS] & tl.SUNK > 0, tl.RESOURCE]):
             return set()
-        if not ledger.would_overbook(change, self._now()):
-            return set()
         has_data = np.zeros(len(ledger.resources.ids), np.bool_)
         has_data[stores] = True
-        return {
+        keys = {
             key for key, job in self._unpacked.items() if key in ledger.held and has_data[job.booked].any()
         }
+        return keys if keys and ledger.would_overbook(change, self._now()) else set()
 
     def _has_room_beside(self, change: Sequence[Reservations], shared: tl.Rows) -> bool:
         """Return whether the `shared` reservations are all of levels that hold both them and `change`.
 
         The repairs after one fault nearly always share some store, and nearly always one that has room.
         """
-        if not shared[:, tl.PARTS].all():
-            return False
-        with self.ledger.supposing([*change, self.ledger.pack("", shared)]):
-            level, first_bin = self.ledger.timelines.level, self.ledger.timelines.first_bin
-            rows = tl.from_array(shared)
-            return all(tl.has_room(level, first_bin, row.resource, row.start_s, row.end_s, 0) for row in rows)
+        return bool(shared[:, tl.PARTS].all()) and self.ledger.holds(shared, change, shared)
 
     def _is_next(self, plan: Plan) -> bool:
         latest = self._revisions.get(plan.job)

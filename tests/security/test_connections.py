@@ -4,6 +4,7 @@ import asyncio
 import select
 import socket
 from contextlib import ExitStack, suppress
+from types import SimpleNamespace
 
 import pytest
 import uvloop
@@ -35,6 +36,36 @@ def test_a_hundred_stations_that_call_a_new_leader_are_accepted_in_a_few_turns()
         for _ in range(100):
             held.enter_context(socket.create_connection(listener.getsockname()))
         assert uvloop.run(count_turns(listener)) < 30
+
+
+@pytest.mark.parametrize("turn_cpu_s", [0, 0.035])
+def test_a_crowd_of_clients_gets_few_handshakes_in_a_turn_and_more_in_a_long_one(
+    monkeypatch: pytest.MonkeyPatch, turn_cpu_s: float
+) -> None:
+    served, turns = list[int](), 0
+    monkeypatch.setattr(connections, "time", SimpleNamespace(thread_time=lambda: turns * turn_cpu_s))
+
+    async def serve(connection: socket.socket, _: str) -> None:
+        connection.close()
+        served.append(turns)
+
+    async def count_turns(listener: socket.socket) -> None:
+        nonlocal turns
+        limit = ConnectionLimit(128)
+        accepting = asyncio.create_task(
+            accept_for_ever(listener, limit, serve, is_tls=True, is_for_clients=True)
+        )
+        while len(served) < 25:
+            turns += 1
+            await asyncio.sleep(0)
+        accepting.cancel()
+
+    with ExitStack() as held:
+        listener = held.enter_context(socket.create_server(("127.0.0.1", 0), backlog=128))
+        for _ in range(25):
+            held.enter_context(socket.create_connection(listener.getsockname()))
+        uvloop.run(count_turns(listener))
+    assert max(map(served.count, served)) == (4 if turn_cpu_s else 1)
 
 
 def test_an_address_gets_few_handshakes_unless_they_lead_to_credentials(

@@ -124,7 +124,8 @@ async def serve(
                 connection.count_time(ROUND_WALL_S)
             await asyncio.sleep(ROUND_WALL_S)
 
-    await asyncio.gather(keep_time(), accept_for_ever(listener, anonymous, attend, is_tls=tls is not None))
+    accepting = accept_for_ever(listener, anonymous, attend, is_tls=tls is not None, is_for_clients=True)
+    await asyncio.gather(keep_time(), accepting)
 
 
 def _scheme_of(scope: Scope) -> str:

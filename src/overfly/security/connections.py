@@ -6,12 +6,17 @@ always let in, and the caller with the most connections loses its oldest one.
 A TLS handshake takes milliseconds of the event loop, and anybody can ask for one. So each address has a pace of
 handshakes, and one that leads to valid credentials earns it two more. An address is *known* once one has. All other
 addresses share one more pace, and give way to the known ones at the limit.
+
+Clients also open more connections whenever their answers are late. If all of those handshakes could fall into one turn
+of the loop, they would make the answers later still. So on a port for clients, few begin in each turn. That sets no
+rate, since the turns of an idle loop are short.
 """
 
 import asyncio
 import resource
 import select
 import socket
+import time
 from collections.abc import Callable, Collection, Coroutine, Iterable
 from contextlib import suppress
 from functools import lru_cache
@@ -24,6 +29,8 @@ HANDSHAKES_PER_S, HANDSHAKE_BURST = 30, 30
 _STRANGERS_RATES, _STRANGERS_BURSTS = 4, 2
 """All addresses that are not known together get so many times what one address does."""
 _ADDRESSES = 4096
+_TURN_CPU_S = 0.01
+"""A turn of the loop begins one more handshake for each time that the last turn has worked for so long."""
 _ACCEPTS_PER_TURN = 16
 """All stations call a new leader at once, just when the turns of its loop are longest."""
 
@@ -120,10 +127,32 @@ class _Handshakes:
                     max(wait_wall_s, TICK_WALL_S), self._give_turns
                 )
                 return
-            turn, connection = self._waiting.popitem()
-            if not turn.done():
-                turn.set_result(not _has_hung_up(connection))
-                self._pace.charge(self._cost_wall_s * turn.result())
+            self._pace.charge(self._cost_wall_s * self._give_turn())
+
+    def _give_turn(self) -> bool:
+        """Answer the newest caller, and return whether it was still there."""
+        turn, connection = self._waiting.popitem()
+        if turn.done():
+            return False
+        turn.set_result(not _has_hung_up(connection))
+        return turn.result()
+
+
+class _FewInATurn(_Handshakes):
+    """The turns of all callers together, which follow those of the loop."""
+
+    def _give_turns(self) -> None:
+        if self._timer is None and self._waiting:
+            self._timer = asyncio.get_running_loop().call_soon(self._give_some, time.thread_time())
+
+    def _give_some(self, since_cpu_s: float) -> None:
+        self._timer, left = (
+            None,
+            min(1 + int((time.thread_time() - since_cpu_s) / _TURN_CPU_S), HANDSHAKE_BURST),
+        )
+        while left and self._waiting:
+            left -= self._give_turn()
+        self._give_turns()
 
 
 def _has_hung_up(connection: socket.socket) -> bool:
@@ -138,6 +167,7 @@ async def accept_for_ever(
     serve: Callable[[socket.socket, str], Coroutine[None, None, None]],
     *,
     is_tls: bool = False,
+    is_for_clients: bool = False,
 ) -> None:
     """Accept connections on `listener` until cancelled, and run `serve` on each, with the caller's IP address.
 
@@ -150,6 +180,7 @@ async def accept_for_ever(
 
     handshakes_of = lru_cache(_ADDRESSES)(lambda _: _Handshakes())
     strangers = _Handshakes(_STRANGERS_RATES, _STRANGERS_BURSTS)
+    everybody = _FewInATurn()
 
     async def attend(connection: socket.socket, address: str) -> None:
         def on_gone(has_ended: bool) -> None:
@@ -160,8 +191,11 @@ async def accept_for_ever(
                 waiting.cancel()
 
         async def take_turns() -> bool:
-            has_turn = await handshakes.take_turn(connection)
-            return has_turn and (address in unauthenticated.known or await strangers.take_turn(connection))
+            return (
+                await handshakes.take_turn(connection)
+                and (address in unauthenticated.known or await strangers.take_turn(connection))
+                and (not is_for_clients or await everybody.take_turn(connection))
+            )
 
         handshakes, waiting, is_let_in = handshakes_of(address), asyncio.current_task(), False
         unauthenticated.add(connection, address, on_gone)

@@ -8,7 +8,7 @@ import pytest
 from overfly.dtn.signatures import Signer
 from overfly.ground.network.messages import Downlinked, decode
 from overfly.ground.records.schema import SEATS
-from overfly.ground.sequencer.sharding.reports import JobReports
+from overfly.ground.sequencer.telemetry.reception import Reception
 from overfly.ground.stream import messages as said
 from overfly.ground.stream.requests import Outcome
 from overfly.ground.uplink import Uplinks
@@ -280,7 +280,7 @@ def test_a_shard_that_dies_while_its_account_is_awaited_is_replaced_once(tmp_pat
 
 def test_a_product_is_delivered_on_reports_that_the_sequencer_never_sees(tmp_path: Path) -> None:
     stage = nine_jobs(tmp_path)
-    with mock.patch.object(JobReports, "station_reported"):
+    with mock.patch.object(Reception, "station_reported"):
         while len(stage.all("delivered")) < 9:
             stage.until("delivered")
     stage.keeps_every_promise()

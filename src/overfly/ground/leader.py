@@ -49,16 +49,14 @@ class Leader:
 
     def handle(self, message: msg.Message) -> None:
         sequencer = self.sequencer
-        if isinstance(message, msg.StationReport):
-            self.state.tell_of_stations()
-        elif isinstance(message, msg.Heartbeat) and not self.state.is_as_told(message):
+        if isinstance(message, msg.Heartbeat) and not self.state.is_as_told(message):
             self.state.tell_of_stations()
             sequencer.succession.hear(message)
         match message:
-            case msg.Downlinked() | msg.StationTelemetry() | msg.MissedPass() | msg.Alarm() | msg.Heartbeat():
+            case msg.MissedPass() | msg.Alarm() | msg.Heartbeat():
                 sequencer.watch.hear(message)
-            case msg.StationReport():
-                sequencer.reports.station_reported(message)
+            case msg.Downlinked() | msg.StationTelemetry() | msg.StationReport():
+                sequencer.reception.hear(message)
             case msg.HungUp():
                 sequencer.submissions.hung_up(message)
             case msg.Admit():

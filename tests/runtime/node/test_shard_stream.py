@@ -52,7 +52,7 @@ def test_a_message_that_a_shard_cannot_read_ends_it_and_is_not_skipped(tmp_path:
         heard_by_a_shard(tmp_path, [NodeChanged("a-001"), Stranger()])
 
 
-def test_a_quiet_change_causes_no_write_and_keeps_its_place(tmp_path: Path) -> None:
+def test_the_messages_of_one_turn_take_one_write_and_keep_their_order(tmp_path: Path) -> None:
     clock, heard = MissionClock.create(tmp_path / "clock", 1, 0), asyncio.Queue[Message]()
     site, shard = ShardStream(clock, ToSequencer), ShardStream(clock, ToShard)
     sent = [LetGo(()), Heard("a-001", 0, 1), Heard("a-002", 0, 1), NodeChanged("a-001")]
@@ -60,8 +60,9 @@ def test_a_quiet_change_causes_no_write_and_keeps_its_place(tmp_path: Path) -> N
     async def carry() -> None:
         near, far = [await asyncio.open_unix_connection(sock=end) for end in socket.socketpair()]
         running = asyncio.gather(site.run(near, print), shard.run(far, heard.put_nowait))
-        for message in sent:
-            site.send(message)
+        for turn in (sent[:1], sent[1:]):
+            for message in turn:
+                site.send(message)
             await asyncio.sleep(0)
         assert [await heard.get() for _ in sent] == sent and shard.batches == 2
         site.close()

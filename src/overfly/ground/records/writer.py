@@ -78,7 +78,7 @@ class FencedWriter:
         self._writing = False
         self._deposed = False
         self._last_batch: dict[str, int] = {}
-        self._for_next_batch: dict[str, bytes] = {}
+        self._notes: Callable[[], dict[str, bytes]] | None = None
         self._trail_counts = dict.fromkeys(TOPICS, 0)
         self.battery_records: Callable[[], dict[str, bytes]] = dict
         """Returns the entries that keep what outlasts a plan. They are written with each plan's end or replacement."""
@@ -187,13 +187,13 @@ class FencedWriter:
         if await self._try_to_commit(put, delete, {}) is None:
             raise Deposed
 
-    def add_to_next_batch(self, key: str, value: bytes) -> None:
-        """Have a small entry written no later than any write in order that is asked for from now on."""
-        self._for_next_batch[key] = value
+    def add_to_next_batch(self, notes: Callable[[], dict[str, bytes]]) -> None:
+        """Have the small entries that `notes` will return written with the next batch of writes in order."""
+        self._notes = notes
 
     async def flush(self) -> None:
         """Write what waits for the next batch, if anything does."""
-        if self._for_next_batch:
+        if self._notes:
             await self._write(_Write({}))
 
     def _entry(self, act: Act) -> dict[str, bytes]:
@@ -202,12 +202,7 @@ class FencedWriter:
 
     def _write(self, write: _Write) -> Future[None]:
         written: Future[None] = Future()
-        if self._for_next_batch and write.tokens_revision:
-            self._queue.append((_Write(self._for_next_batch), Future()))
-        else:
-            write = write._replace(put=write.put | self._for_next_batch)
         self._queue.append((write, written))
-        self._for_next_batch = {}
         if not self._writing:
             spawn(self._drain())
         return written
@@ -216,7 +211,8 @@ class FencedWriter:
         self._writing = True
         while self._queue:
             batch = self._next_batch()
-            writes = [write for write, _ in batch]
+            writes, notes, self._notes = [write for write, _ in batch], self._notes, None
+            writes += [_Write(notes())] if notes else []
             tokens_revision = max(write.tokens_revision for write in writes)
             try:
                 while not (self._deposed or await self._commit_batch(writes, tokens_revision)):

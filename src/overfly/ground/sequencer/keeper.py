@@ -58,11 +58,11 @@ class FleetKeeper(FleetState):
         )
 
     def publish(self, change: Change[_Effect]) -> _Effect:
-        """Make a change here and in the replicas, and return its effect."""
+        """Make a change here, and soon in the replicas. Return its effect."""
         effect = change.apply(self)
         if isinstance(change, changes.StoreReported) and effect:
             self._stores[change.telemetry.node] = change
-        self._shards.send_all(change)
+        self._shards.pass_change(change)
         return effect
 
     def tell_of_stations(self, *, exactly: bool = False) -> None:

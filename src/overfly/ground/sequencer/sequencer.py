@@ -53,15 +53,16 @@ from overfly.ground.sequencer.operators.forecasts import Forecasts
 from overfly.ground.sequencer.operators.schedules import ScheduleBook
 from overfly.ground.sequencer.operators.vitals import Vitals, vitals_of
 from overfly.ground.sequencer.sharding.outlet import Outlet
-from overfly.ground.sequencer.sharding.reports import JobReports
 from overfly.ground.sequencer.sharding.seats import Seats
 from overfly.ground.sequencer.sharding.shards import Shards
 from overfly.ground.sequencer.sharding.succession import Succession
 from overfly.ground.sequencer.stores.overstays import Overstays
 from overfly.ground.sequencer.stores.vacating import Vacating
+from overfly.ground.sequencer.telemetry.ended_jobs import EndedJobs
 from overfly.ground.sequencer.telemetry.learning import Learning
 from overfly.ground.sequencer.telemetry.link_canceller import LinkCanceller
 from overfly.ground.sequencer.telemetry.read_telemetry import ReadTelemetry
+from overfly.ground.sequencer.telemetry.reception import Reception
 from overfly.ground.sequencer.telemetry.watch import FleetWatch
 from overfly.ground.site_parts import SiteParts
 from overfly.ground.stream.changes import OutageAdded
@@ -138,7 +139,6 @@ class Sequencer:
         self._quotes = Quotes(host, state, writer, committer, jobs, plans, limits, queue)
         fence = OrderFence(state, writer)
         self._outlet = Outlet(host, shards, fence)
-        self.reports = JobReports(site, state, shards, jobs, uplinks, fence, submissions.is_deciding)
         seats = Seats(state, shards, host.records, writer)
         self.succession = Succession(host, state, shards, seats, jobs, submissions.open)
         self._hearings = Hearings(state, writer)
@@ -157,20 +157,19 @@ class Sequencer:
             host,
             state,
             shards,
-            self.reports,
             writer,
             committer.flight,
             uplinks,
-            signer,
             incidents,
             self.learning,
             self._hearings,
-            self._read_telemetry,
             passes,
             vacating,
             version_sender,
             jobs.saved,
         )
+        ended = EndedJobs(site, state, jobs, uplinks, fence, submissions.is_deciding)
+        self.reception = Reception(site, state, shards, jobs, signer, self._read_telemetry, self.watch, ended)
         self._denying = Denying(host, state, writer, passes)
         self._forecasts = Forecasts(host, self.term, writer, exchanges)
         self._admin = Admin(
@@ -311,7 +310,7 @@ class Sequencer:
             self.state,
             jobs,
             self._membership.unbacked,
-            self.watch.telemetry_s,
+            self.reception.telemetry_s,
             self._admin.backed_up_s,
             is_paused=is_paused,
         )

@@ -7,6 +7,7 @@ Without a sequencer its jobs stand still. It may be attached to the next one, an
 """
 
 import math
+from collections import deque
 from collections.abc import Callable
 from typing import get_args
 
@@ -36,6 +37,7 @@ from overfly.ground.stream.changes import (
 )
 from overfly.ground.stream.link import Handlers, Link
 from overfly.ground.stream.requests import Answered
+from overfly.ground.stream.telemetry import with_one_report
 from overfly.ground.term import Term
 from overfly.ground.uplink import CommandRouter
 from overfly.model import codec
@@ -62,6 +64,8 @@ class Shard:
         for kind in get_args(AnyChange):
             handlers.hear(kind, self._apply)
         handlers.hear(EvidenceRecalled, self._recall)
+        self._unapplied = deque[bytes]()
+        handlers.hear(said.Changes, self._apply_batch)
         handlers.hear(StationNews, stations.take)
         handlers.hear(said.Reported, self._reported)
         handlers.hear(msg.StationReport, self.reports.take)
@@ -105,6 +109,12 @@ class Shard:
         for node in sorted({node for node, _, _ in before ^ self.state.detector.verdicts()}):
             self.jobs.node_changed(node)
 
+    def _apply_batch(self, batch: said.Changes) -> None:
+        """A driver may bring the next batch while a change is applied, in answer to what that has caused."""
+        self._unapplied += batch.encoded
+        while self._unapplied:
+            self._apply(codec.decode_bare(self._unapplied.popleft(), AnyChange))
+
     def _apply(self, change: AnyChange) -> None:
         if isinstance(change, Heard) and change.boot_s > self.state.detector.boot_s(change.node):
             self._end_stream_from_before(change)
@@ -145,6 +155,7 @@ class Shard:
         raise Unavailable
 
     def _reported(self, word: said.Reported) -> None:
-        for report in word.telemetry.reports:
+        for telemetry in map(with_one_report, word.encoded):
+            (report,) = telemetry.reports
             if controller := self.jobs.under_way(report.job):
-                self.jobs.reported(controller, word.telemetry, report)
+                self.jobs.reported(controller, telemetry, report)

@@ -1,6 +1,6 @@
 """The changes to what is known of the fleet. A `FleetState` changes in no other way.
 
-The sequencer applies each to its own state and sends it to every shard, which applies it to a replica. So all go
+The sequencer applies each to its own state and sends it to every shard in batches, for its replica. So all go
 through the same states, and a shard has every change that came before any other message that it gets.
 A shard that starts later is brought up to date by `FleetKeeper.so_far`.
 """
@@ -114,7 +114,7 @@ class ChargeReported(Change[bool], frozen=True):
 
 class StoreReported(Change[bool], frozen=True):
     telemetry: Telemetry
-    """It comes without its reports on jobs."""
+    """It comes without its reports, its missed contacts and its measurements."""
 
     def apply(self, state: FleetState) -> bool:
         return state.stores.add(self.telemetry)
@@ -216,6 +216,3 @@ AnyChange = (
     | Slipped
     | PlannersBehind
 )
-
-QUIET = (Heard, StoreReported, ChargeReported, Learned, Slipped, Blamed)
-"""The frequent changes that give a shard nothing to do. They may wait to travel with its next message."""

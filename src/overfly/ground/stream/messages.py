@@ -19,7 +19,6 @@ from overfly.model.jobs.history import JobHistory
 from overfly.model.jobs.job import JobRecord
 from overfly.model.jobs.plan import Plan, PlanRequest, Progress
 from overfly.model.jobs.sources import SourcesChanged
-from overfly.model.messaging.messages import Telemetry
 from overfly.model.operations.incident import Failure
 
 # Results
@@ -213,10 +212,16 @@ class Begin(Message, frozen=True):
     """The jobs in the shard's account that the records do not have."""
 
 
-class Reported(Message, frozen=True):
-    """Passes on telemetry that `FleetState` has taken in, with the reports on this shard's jobs only."""
+class Changes(Message, frozen=True):
+    """A batch of the changes in `changes.py`, in their order."""
 
-    telemetry: Telemetry
+    encoded: tuple[bytes, ...]
+
+
+class Reported(Message, frozen=True):
+    """A batch of the nodes' reports on this shard's jobs: see `telemetry.py`."""
+
+    encoded: tuple[bytes, ...]
 
 
 class NodeChanged(Message, frozen=True):
@@ -301,6 +306,7 @@ ToShard = (
     | StationNews
     | Inherited
     | Begin
+    | Changes
     | Reported
     | msg.StationReport
     | admission.ToShard

@@ -1,6 +1,5 @@
 """Carries a stream between a site and a shard over a connection, with one write for each turn of the loop.
 
-Each message of telemetry changes what every shard knows, but has work for few. So a quiet change causes no write.
 Nothing is ever skipped. A message that cannot be read raises, and so ends the process, which is then replaced.
 """
 
@@ -13,7 +12,6 @@ from typing import Any
 from msgspec import Raw
 
 from overfly.aio.rpc import Channel, Message, Streams
-from overfly.ground.stream.changes import QUIET
 from overfly.model import codec
 from overfly.model.ports import NodeClock
 from overfly.model.timeouts import SAMPLE_WALL_S
@@ -63,7 +61,7 @@ class ShardStream:
     def send(self, message: Message) -> None:
         if self.is_open:
             self._unsent.append(Raw(codec.encode_bare(message)))
-            if not self._is_flush_due and not isinstance(message, QUIET):
+            if not self._is_flush_due:
                 self._is_flush_due = True
                 asyncio.get_running_loop().call_soon(self.flush)
 

@@ -8,14 +8,16 @@ message only if it is of the present term and epoch. So no job has two controlle
 import math
 from collections.abc import Callable, Iterable, Iterator
 from itertools import count
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from overfly.ground.key_slots import shard_of
 from overfly.ground.stream.admission import Pace
-from overfly.ground.stream.changes import TermChanged
+from overfly.ground.stream.batches import BatchTimer
+from overfly.ground.stream.changes import Change, TermChanged
 from overfly.ground.stream.link import Handlers, Link
+from overfly.ground.stream.messages import Changes, Reported
 from overfly.ground.term import Term
-from overfly.model.codec import Message
+from overfly.model.codec import Message, encode_bare
 from overfly.model.future import Future
 from overfly.model.ports import Seat, ShardLoss, SiteHost
 from overfly.model.round_trip import RoundTrip
@@ -50,6 +52,9 @@ class ShardLink(Link):
         """Whether its inheritance is settled, so that it must be handed each job that is saved from now on."""
         self._silent_wall_s = 0.0
         self._held_back: list[Message] | None = None
+        self.changes: list[bytes] = []
+        self.reports: list[bytes] = []
+        """These wait for the next batch, or else go just before the next message."""
         self.process = host.shards.summon(
             seat, shards.term, self.receive, lambda how: shards.on_loss(self, how)
         )
@@ -100,9 +105,21 @@ class ShardLink(Link):
         super().close()
         self.next_answer.resolve(None)
 
+    def send_batch(self) -> None:
+        while self.changes:
+            changes, self.changes = self.changes, []
+            self._put(Changes(tuple(changes)))
+        if self.reports:
+            reports, self.reports = self.reports, []
+            self._put(Reported(tuple(reports)))
+
     def _pass_on(self, message: Message) -> None:
         if isinstance(message, TermChanged):
             self._unanswered_s = min(self._unanswered_s, self._host.now())
+        self.send_batch()
+        self._put(message)
+
+    def _put(self, message: Message) -> None:
         if self._held_back is None:
             self.process.send(message)
         else:
@@ -119,6 +136,7 @@ class Shards(Handlers):
         """Whether the shards run at several sites, and outlive the term: see `seats.py`."""
         self._owners: dict[int, ShardLink] = {}
         self._epochs = count(1)
+        self._batch_timer = BatchTimer(host, self._send_batches)
         self.on_loss: Callable[[ShardLink, ShardLoss], None] = lambda owner, how: None
 
     def __iter__(self) -> Iterator[ShardLink]:
@@ -155,6 +173,24 @@ class Shards(Handlers):
         for owner in self:
             if owner.is_briefed:
                 owner.send(message)
+
+    def pass_change(self, change: Change[Any]) -> None:
+        """Put a change into every shard's next batch. It is encoded once for all."""
+        encoded = encode_bare(change)
+        for owner in self._owners.values():
+            if owner.is_briefed:
+                owner.changes.append(encoded)
+        self._batch_timer.set()
+
+    def pass_report(self, key: str, encoded: bytes) -> None:
+        """Put a report into the next batch of its job's shard, in which it follows all changes."""
+        self.of(key).reports.append(encoded)
+        self._batch_timer.set()
+
+    def _send_batches(self) -> None:
+        for owner in self:
+            if owner.is_open:
+                owner.send_batch()
 
     def close(self) -> None:
         for owner in self:

@@ -117,7 +117,7 @@ class Vacating:
     def heard(self, telemetry: Telemetry, open_jobs: Container[str]) -> list[str]:
         """Take in a satellite's report on its store. Return the closed jobs that it holds without a reservation."""
         state, node = self._state, telemetry.node
-        if not state.publish(StoreReported(replace(telemetry, reports=()))):
+        if not state.publish(StoreReported(replace(telemetry, missed_contacts=(), steps=(), links=()))):
             return []
         strays = [
             key

@@ -1,14 +1,9 @@
-"""Takes in all that the nodes say of themselves and of each other, and publishes what follows for the fleet.
-
-A shard hears of each change before the reports that came with it. A report may start a repair, which must know the
-failed nodes.
-"""
+"""Takes in all that the nodes say of themselves and of each other, and publishes what follows for the fleet."""
 
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from overfly.dtn.signatures import Signer
 from overfly.ground.estimation.incidents import IncidentLog
 from overfly.ground.network import messages as msg
 from overfly.ground.records.writer import FencedWriter
@@ -17,11 +12,9 @@ from overfly.ground.sequencer.fleet_versions.version_sender import VersionSender
 from overfly.ground.sequencer.hearings import Hearings
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.live_jobs import SavedJob
-from overfly.ground.sequencer.sharding.reports import JobReports
 from overfly.ground.sequencer.sharding.shards import Shards
 from overfly.ground.sequencer.stores.vacating import Vacating
 from overfly.ground.sequencer.telemetry.learning import Learning
-from overfly.ground.sequencer.telemetry.read_telemetry import ReadTelemetry
 from overfly.ground.stream import messages as said
 from overfly.ground.stream.changes import ChargeReported, Heard, Missed, OverdueGivenUp
 from overfly.ground.uplink import Uplinks
@@ -31,7 +24,6 @@ from overfly.model.messaging.messages import (
     Poll,
     Telemetry,
 )
-from overfly.model.messaging.vetting import Implausible, check_telemetry, require
 from overfly.model.ports import SiteHost, sleep
 from overfly.model.timeouts import BEAT_WALL_S, SILENT_WALL_S
 from overfly.resources.flight import FlightLog
@@ -45,31 +37,19 @@ class FleetWatch:
     _host: SiteHost
     _state: FleetKeeper
     _shards: Shards
-    _reports: JobReports
     _writer: FencedWriter
     _flight: FlightLog
     _uplinks: Uplinks
-    _signer: Signer
     _incidents: IncidentLog
     _learning: Learning
     _hearings: Hearings
-    _read: ReadTelemetry
     _passes: PassSchedule
     _vacating: Vacating
     _version_sender: VersionSender
     _jobs: Mapping[str, SavedJob]
-    telemetry_s: float = -math.inf
-    """When any satellite's telemetry last came."""
 
-    def hear(
-        self, message: msg.Downlinked | msg.StationTelemetry | msg.MissedPass | msg.Alarm | msg.Heartbeat
-    ) -> None:
+    def hear(self, message: msg.MissedPass | msg.Alarm | msg.Heartbeat) -> None:
         match message:
-            case msg.Downlinked():
-                if (telemetry := self._read_telemetry(message.body)) is not None:
-                    self._take_telemetry(telemetry)
-            case msg.StationTelemetry():
-                self._take_station_telemetry(message.telemetry)
             case msg.MissedPass():
                 for node in self._suspect(message.station, message.missed_contact):
                     self._node_changed(node)
@@ -83,23 +63,9 @@ class FleetWatch:
                 if self._hear(message.station, message, message.linked_s):
                     self._node_changed(message.station)
 
-    def _read_telemetry(self, body: bytes) -> Telemetry | None:
-        """Return a satellite's telemetry, or None unless it is signed, is new and can be true."""
-        if (telemetry := self._signer.open_telemetry(body)) is not None:
-            try:
-                require(not self._state.fleet.has_retired(telemetry.node, self._host.now()), "it has retired")
-                check_telemetry(self._state.fleet, telemetry, self._host.now())
-            except Implausible as error:
-                self._host.reject("control_bundle", telemetry.node, str(error))
-                return None
-            if self._read.was_read_in_an_earlier_term(telemetry):
-                self._signer.count_duplicate()
-                return None
-            self._read.note(telemetry)
-        return telemetry
-
-    def _take_telemetry(self, telemetry: Telemetry) -> None:
-        node, self.telemetry_s = telemetry.node, self._host.now()
+    def hear_satellite(self, telemetry: Telemetry) -> tuple[list[str], list[str]]:
+        """Return the nodes on which this changes the verdict, and the closed jobs that the satellite still holds."""
+        node = telemetry.node
         self._version_sender.hear_satellite(telemetry)
         changed = [node] if self._hear(node, telemetry, telemetry.at_s) else []
         changed += [other for miss in telemetry.missed_contacts for other in self._suspect(node, miss)]
@@ -116,15 +82,13 @@ class FleetWatch:
             self._uplinks.send(node, Poll(self._state.charges.of(node)))
         if charge_wh is not None and self._flight.report(node, telemetry.at_s, charge_wh):
             self._state.term.spawn(self._writer.save_battery_records)
-        strays = self._vacating.heard(telemetry, self._jobs)
-        self._reports.reported(telemetry, changed, strays)
+        return changed, self._vacating.heard(telemetry, self._jobs)
 
-    def _take_station_telemetry(self, telemetry: Telemetry) -> None:
-        """Take in a station's reports. They do not show that its antennas work, as a satellite's would."""
-        station = telemetry.node
-        has_restarted = self._hear(station, telemetry, -math.inf)
+    def hear_station(self, telemetry: Telemetry) -> list[str]:
+        """Return the station if it has restarted. Its telemetry does not show that its antennas work."""
+        has_restarted = self._hear(telemetry.node, telemetry, -math.inf)
         self._learning.heard(telemetry)
-        self._reports.reported(telemetry, (station,) if has_restarted else ())
+        return [telemetry.node] if has_restarted else []
 
     def _hear(self, node: str, word: msg.Heartbeat | Telemetry, at_s: float) -> bool:
         detector, boot_s = self._state.detector, word.boot_s

@@ -1,0 +1,30 @@
+"""Telemetry as it passes through the sequencer, which weighs what a node says of itself but reads no report."""
+
+from msgspec.structs import replace
+
+from overfly.model import codec
+from overfly.model.codec import Extensible
+from overfly.model.messaging.messages import Telemetry
+
+
+class Divided(Extensible, frozen=True, array_like=True):
+    """One message of telemetry that has been vetted."""
+
+    telemetry: Telemetry
+    """It comes without its reports."""
+    reports: tuple[tuple[str, bytes], ...]
+    """Each job's key, and the bytes for its shard: see `with_one_report`."""
+
+    @classmethod
+    def of(cls, whole: Telemetry) -> "Divided":
+        node, boot_s, at_s = whole.node, whole.boot_s, whole.at_s
+        reports = (
+            (report.job, codec.encode_bare(Telemetry(node, boot_s, at_s, (report,), (), lags=whole.lags)))
+            for report in whole.reports
+        )
+        return cls(replace(whole, reports=()), tuple(reports))
+
+
+def with_one_report(encoded: bytes) -> Telemetry:
+    """Decode a report, which comes with its sender's name, its times and whether it lags, and with nothing else."""
+    return codec.decode_bare(encoded, Telemetry)

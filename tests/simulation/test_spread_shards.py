@@ -17,6 +17,7 @@ from overfly.model.messaging.messages import Execute
 from overfly.model.timeouts import HUNG_WALL_S, PATIENCE_WALL_S
 from overfly.simulation.machine import Machine
 from overfly.simulation.shards import SimulatedStream
+from overfly.simulation.station_streams import StationStreams
 from overfly.simulation.terrestrial import Cut
 from overfly.workloads.faults import Kind
 from tests.simulation.stage import Stage, chain, early_and_late_capture
@@ -184,6 +185,8 @@ def test_inherited_jobs_are_commanded_no_faster_than_the_sequencer_reads(tmp_pat
 def test_telemetry_that_went_to_a_lost_sequencer_reaches_the_controller(
     tmp_path: Path, monkeypatch: Patch
 ) -> None:
+    """It goes straight to the leader here. `test_link_shards.py` loses it on the other way."""
+    monkeypatch.setattr(StationStreams, "connect", lambda *_: None)
     stage, hear, lost = waiting_job(tmp_path), Machine.hear, []
     controller, leader = owner(stage, "a").core.jobs.controllers["a"], stage.leader()
 

@@ -1,7 +1,7 @@
 """Plays any trial with one to four shards, whose messages are encoded and take time, and kills and freezes them.
 
 It also reboots, pauses and cuts off the sequencer's site, a shard's site, or both at once. It has shards replaced
-that go on sending, and cuts stations off from one shard.
+that go on sending, and cuts stations off from one shard. Any of that may strike a link shard as telemetry comes.
 """
 
 from functools import partial
@@ -9,11 +9,13 @@ from random import Random
 from typing import Any
 from unittest.mock import patch
 
+from overfly.ground.network.messages import Downlinked, decode
 from overfly.ground.stream import messages as said
 from overfly.ground.stream.admission import Call, NewJob
 from overfly.ground.stream.requests import Outcome, Verdict
 from overfly.model.codec import Message
 from overfly.simulation.shards import SimulatedShard, SimulatedStream
+from overfly.simulation.station_streams import StreamNews
 from overfly.workloads.faults import Fault
 from tests.swarm.trial import Trial
 
@@ -45,6 +47,7 @@ def kind_of(message: Message) -> type:
 def sharded(seed: int, base: type[Trial]) -> type[Trial]:
     rng, for_sites = Random(f"{seed} shards"), Random(f"{seed} shards' sites")
     for_streams = Random(f"{seed} shards' streams")
+    for_links = Random(f"{seed} link shards")
 
     class ShardedTrial(base):
         def __init__(self, *given: Any, policy: str = "", **more: Any) -> None:
@@ -53,6 +56,7 @@ def sharded(seed: int, base: type[Trial]) -> type[Trial]:
             self._aimed = rng.choices(MOMENTS, k=rng.choice((0, 1, 3, 8)))
             self._aimed_at_sites = for_sites.choices(SITE_MOMENTS, k=for_sites.choice((0, 2, 5, 12)))
             self._aimed_at_streams = for_streams.choices(STREAM_MOMENTS, k=for_streams.choice((0, 2, 5, 12)))
+            self._aimed_at_links = for_links.choice((0, 1, 3, 8))
             for _ in range(rng.choice((0, 0, 1, 3))):
                 self.world.timeline.at(rng.uniform(0, SPAN_S), self._strike_any)
             self.busy_until_s = max(self.busy_until_s, SPAN_S)
@@ -62,7 +66,19 @@ def sharded(seed: int, base: type[Trial]) -> type[Trial]:
             self.world.stream_delay_wall_s = lambda: rng.uniform(0, self._delay_wall_s)
 
         def judge(self) -> Any:
-            send = SimulatedStream.send
+            send, from_station = SimulatedStream.send, SimulatedShard.from_station
+
+            def strike_and_hear(shard: SimulatedShard, station: str, news: StreamNews) -> None:
+                is_telemetry = isinstance(news, bytes) and isinstance(decode(news), Downlinked)
+                if (
+                    is_telemetry
+                    and self._aimed_at_links
+                    and for_links.random() < 0.1
+                    and shard in self.shards()
+                ):
+                    self._aimed_at_links -= 1
+                    self._strike_link(shard, station)
+                from_station(shard, station, news)
 
             def send_and_strike(stream: SimulatedStream, message: Message) -> None:
                 send(stream, message)
@@ -83,7 +99,10 @@ def sharded(seed: int, base: type[Trial]) -> type[Trial]:
                     self._aimed_at_streams.remove(kind)
                     self._strike_streams(shard)
 
-            with patch.object(SimulatedStream, "send", send_and_strike):
+            with (
+                patch.object(SimulatedStream, "send", send_and_strike),
+                patch.object(SimulatedShard, "from_station", strike_and_hear),
+            ):
                 outcome = super().judge()
             outcome.figures["shards lost"] = sum(event["event"] == "shard_lost" for event in self.events)
             resumed = (event for event in self.events if event["event"] == "shard_resumed")
@@ -108,6 +127,17 @@ def sharded(seed: int, base: type[Trial]) -> type[Trial]:
             stations = [station.name for station in self.world.fleet.stations]
             count = for_streams.choice((1, 1, len(stations) // 2, len(stations)))
             self.cut_shard_from(shard, for_streams.sample(stations, count), for_s)
+
+        def _strike_link(self, shard: SimulatedShard, station: str) -> None:
+            for_s = for_links.choice(FREEZES_WALL_S) * shard.speed
+            for_links.choice(
+                (
+                    partial(self.strike_shard, shard),
+                    partial(self.strike_shard, shard, for_s),
+                    partial(self.strand_shard, shard),
+                    partial(self.cut_shard_from, shard, [station], for_s),
+                )
+            )()
 
         def _strike_any(self) -> None:
             if shards := self.shards():

@@ -67,6 +67,24 @@ class Signed(Extensible, frozen=True, array_like=True):
     protocol: Annotated[int, Meta(ge=1, le=1000)] = 1
 
 
+class Signature(Extensible, frozen=True, array_like=True):
+    """What a genuine signature says of its bundle."""
+
+    satellite: str
+    tag: str
+    sent_s: float
+    marks: bytes
+
+
+def satellite_in(data: bytes) -> str | None:
+    """Return the satellite whose telemetry a control bundle's body claims to be, signed or not."""
+    with suppress(*UNDECODABLE):
+        return codec.decode_bare(data[_TAG_BYTES:], Signed).satellite
+    with suppress(*UNDECODABLE):
+        return decode_telemetry(data).node
+    return None
+
+
 def command_in(data: bytes) -> Command | None:
     """Return the command that a control bundle's body claims to hold, signed or not. It is fit only for the log."""
     with suppress(*UNDECODABLE, zlib.error):
@@ -80,8 +98,11 @@ class _Rejected(Exception):
     pass
 
 
+UNREADABLE = (_Rejected, *UNDECODABLE)
+
+
 class Signatory:
-    """Only signs. It needs no disk and no log, so a shard can be one."""
+    """Signs and verifies. It has no memory of bundles, no disk and no log, so a shard can be one."""
 
     def __init__(self, holder: KeyHolder, marks: Callable[[], bytes], *, on_ground: bool) -> None:
         self._holder, self._marks, self._on_ground, self._serial = holder, marks, on_ground, count()
@@ -96,6 +117,25 @@ class Signatory:
         )
         content = codec.encode_bare(signed)
         return self._tag(key, signed, content) + content
+
+    def verify_telemetry(self, data: bytes) -> tuple[Telemetry, Signature | None]:
+        """Verify and decode telemetry, or raise one of `UNREADABLE`. It counts only if a `Signer` then `accepts` it."""
+        return self._verify(data, decode_telemetry)
+
+    def _verify(self, data: bytes, decode: Callable[[bytes], _Message]) -> tuple[_Message, Signature | None]:
+        if (key := self._holder.signing_key) is None:
+            return decode(data), None
+        tag, content = data[:_TAG_BYTES], data[_TAG_BYTES:]
+        signed = codec.decode_bare(content, Signed)
+        genuine = hmac.compare_digest(tag, self._tag(key, signed, content))
+        if not genuine or signed.from_ground == self._on_ground:
+            raise _Rejected("the signature is invalid")
+        if signed.protocol != codec.PROTOCOL:
+            sender = "ground control" if signed.from_ground else signed.satellite
+            raise _Rejected(f"{sender}: {codec.OTHER_PROTOCOL}")
+        if isinstance(message := decode(signed.body), Telemetry) and message.node != signed.satellite:
+            raise _Rejected(f"{signed.satellite} writes in another's name")
+        return message, Signature(signed.satellite, tag.hex(), signed.sent_s, signed.marks)
 
     def _tag(self, key: bytes, signed: Signed, content: bytes) -> bytes:
         """Nodes of protocol 1 do not read `protocol`. Each later one adds a byte, so that its tags fail there."""
@@ -126,42 +166,32 @@ class Signer(Signatory):
 
     def _read(self, data: bytes, decode: Callable[[bytes], _Message]) -> _Message | None:
         try:
-            if (key := self._host.signing_key) is None:
-                self.sent_s = self._host.now()
-                return decode(data)
-            if (signed := self._verify(key, data)) is None:
-                return None
-            if isinstance(message := decode(signed.body), Telemetry) and message.node != signed.satellite:
-                raise _Rejected(f"{signed.satellite} writes in another's name")
+            message, signature = self._verify(data, decode)
         except codec.UnknownKind:
             return None
-        except (_Rejected, *UNDECODABLE) as error:
+        except UNREADABLE as error:
             self._host.reject("control_bundle", "a relay", str(error))
             return None
-        if self._accepted.may_lack(signed.sent_s, self._host.now()) and not isinstance(message, NewVersions):
-            self.count_duplicate()
-            return None
-        self._host.witness.hear(signed.satellite, signed.marks)
-        self.sent_s = signed.sent_s
-        return message
+        return message if self.accepts(message, signature) else None
 
-    def _verify(self, key: bytes, data: bytes) -> Signed | None:
-        tag, content, now_s = data[:_TAG_BYTES], data[_TAG_BYTES:], self._host.now()
-        signed = codec.decode_bare(content, Signed)
-        genuine = hmac.compare_digest(tag, self._tag(key, signed, content))
-        if not genuine or signed.from_ground == self._on_ground:
-            raise _Rejected("the signature is invalid")
-        if signed.protocol != codec.PROTOCOL:
-            sender = "ground control" if signed.from_ground else signed.satellite
-            raise _Rejected(f"{sender}: {codec.OTHER_PROTOCOL}")
-        if not abs(now_s - signed.sent_s) <= LIFETIME_S:
-            raise _Rejected("it is too old")
-        if tag.hex() in self._accepted:
+    def accepts(self, message: Telecommand | Telemetry, signature: Signature | None) -> bool:
+        """Note a bundle that has been verified. Return False if it is too old, or may have been accepted before."""
+        now_s = self._host.now()
+        if signature is None:
+            self.sent_s = now_s
+            return self._host.signing_key is None
+        if not abs(now_s - (sent_s := signature.sent_s)) <= LIFETIME_S:
+            self._host.reject("control_bundle", "a relay", "it is too old")
+            return False
+        if is_new := signature.tag not in self._accepted:
+            # Either clock may be ahead, and be put right later. So a bundle is forgotten only once it is old by both.
+            self._accepted.add(signature.tag, sent_s, min(now_s, sent_s) - LIFETIME_S)
+        if not is_new or (self._accepted.may_lack(sent_s, now_s) and not isinstance(message, NewVersions)):
             self.count_duplicate()
-            return None
-        # Either clock may be ahead, and be put right later. So a bundle is forgotten only once it is old by both.
-        self._accepted.add(tag.hex(), signed.sent_s, min(now_s, signed.sent_s) - LIFETIME_S)
-        return signed
+            return False
+        self._host.witness.hear(signature.satellite, signature.marks)
+        self.sent_s = sent_s
+        return True
 
     def count_duplicate(self) -> None:
         self._duplicates += 1

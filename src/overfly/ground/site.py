@@ -307,7 +307,7 @@ class SiteCore(StationCore):
             is_paused=self.leader.sequencer.first_plans.pause is not None,
             undecided_s=self.leader.sequencer.submissions.undecided_s,
             seats=tuple(owner.seat for owner in self.leader.sequencer.shards),
-            taken_s=self.leader.sequencer.shards.taken_s - max(self.membership.unread()),
+            taken_s=self.leader.sequencer.shards.taken_s,
             stood_s=tuple(owner.stood_s for owner in self.leader.sequencer.shards),
         )
         return replace(

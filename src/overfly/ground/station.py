@@ -10,13 +10,14 @@ from msgspec.structs import replace
 from overfly.contacts.plan import ContactPlan
 from overfly.dtn.agent import Agent
 from overfly.dtn.index import Held
+from overfly.dtn.signatures import satellite_in
 from overfly.ground.network import messages as msg
 from overfly.ground.network.border import vetted
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.clocks import DatedTry, shifted, tolerated_s
 from overfly.ground.network.membership import Membership, Places
 from overfly.ground.network.open_streams import REPORT_BYTES, OpenStreams
-from overfly.ground.network.outbox import Outbox
+from overfly.ground.network.outbox import Outbox, Outgoing
 from overfly.ground.network.repeat_clock import ToldClocks
 from overfly.ground.network.stations import sites_for_pieces
 from overfly.ground.previews.places import pass_on_preview
@@ -77,7 +78,7 @@ class StationCore(Agent):
         self._intake = PieceIntake(host, self.store, self._transfer, self.freshness, self._piece_stored)
         self._lone = LoneKeeper(host, fleet, self.store, self.membership, self.tell)
         self._passes = StationPasses(host, contacts, self.links)
-        self._for_leader = Outbox(host, lambda leader, encoded: host.tell(leader, encoded))
+        self._for_ground_control = Outbox(host, self.membership, self._tell_link_shard)
         self._is_asking_for_budgets = False
         self._repeat_s: dict[str, float] = {}
         """When to report on each job again."""
@@ -92,7 +93,7 @@ class StationCore(Agent):
         )
         self._to_offer = InTurns[str](host, lambda job: self._forward(self.store.of_job(job), 0))
         self._to_report_holdings = InTurns[str](host, self._report_holdings)
-        self.shard_streams = OpenStreams[Seat, str](host, lambda _, jobs: self._to_report_holdings.add(jobs))
+        self.shard_streams = OpenStreams[Seat, str | Outgoing](host, self._stream_ended)
         self._held_up: set[str] = set()
         """The jobs whose products have been logged as held up here for lack of a leader, since one was last heard."""
 
@@ -159,10 +160,11 @@ class StationCore(Agent):
                 if message is self.membership.lead and (before is None or message.term != before.term):
                     self.leader_changed()
                 elif message is self.membership.lead and before and message.seats != before.seats:
+                    self._for_ground_control.follow(message)
                     self._to_report_holdings.add(self.store.jobs)
                 if message is self.membership.lead:
                     self._put_off_repeats(message)
-                    self._for_leader.forget_taken(message, self.membership.lead_s(message.station))
+                    self._for_ground_control.forget_taken(message)
             case msg.BookedPasses() if message.version > self._passes.version:
                 self._passes.follow(message)
             case msg.Versions():
@@ -244,7 +246,7 @@ class StationCore(Agent):
             self.membership.ahead &= set(self.fleet.sites)
         self.send_heartbeat()
         if self.membership.leader and (lead := self.membership.lead):
-            self._for_leader.send_again(lead)
+            self._for_ground_control.follow(lead)
         self._to_report_holdings.add(self.store.jobs)
 
     async def _release_job(self, ended: msg.Ended) -> None:
@@ -286,7 +288,7 @@ class StationCore(Agent):
             super().receive(peer, bundle)
 
     def read_control_bundle(self, body: bytes) -> None:
-        self._tell_leader(msg.Downlinked(body))
+        self._for_ground_control.add(Outgoing(msg.encode(msg.Downlinked(body)), satellite_in(body)))
 
     def report_missed_contact(self, missed: MissedContact) -> None:
         self._tell_leader(msg.MissedPass(self.host.name, missed))
@@ -303,7 +305,23 @@ class StationCore(Agent):
         self._tell_leader(msg.Alarm(self.host.name, "damaged", [self.host.name], [], self.host.now()))
 
     def _tell_leader(self, message: msg.Message) -> None:
-        self._for_leader.add(msg.encode(message), self.membership.lead if self.membership.leader else None)
+        self._for_ground_control.add(Outgoing(msg.encode(message)))
+
+    def _tell_link_shard(self, satellite: str, message: Outgoing) -> Seat | None:
+        return self._tell_shard(satellite, message.encoded, message)
+
+    def _tell_shard(self, key: str, encoded: bytes, sent: str | Outgoing) -> Seat | None:
+        """Send a message to the shard of a job or a satellite, if its stream can take that. Return its seat if so."""
+        seat = self.membership.seat_of(key)
+        if not (seat and seat in self.shard_streams and len(encoded) <= REPORT_BYTES):
+            return None
+        self.shard_streams.note(seat, sent)
+        self.host.tell_shard(seat, encoded)
+        return seat
+
+    def _stream_ended(self, seat: Seat, lately: list[str | Outgoing]) -> None:
+        self._for_ground_control.stream_ended(seat, (sent for sent in lately if isinstance(sent, Outgoing)))
+        self._to_report_holdings.add(sent for sent in lately if isinstance(sent, str))
 
     def _forward(
         self, pieces: list[Held], push_bytes: float, also: Sequence[str] = (), but: Sequence[str] = ()
@@ -342,11 +360,7 @@ class StationCore(Agent):
         if not ((report := self._report_on(job)).arrivals or report.spares or job in self.store.late_jobs()):
             return
         self._repeat_s[job] = self.host.now() + report.repeat_wall_s * self.host.speed
-        seat = self.membership.seat_of(job)
-        if seat and seat in self.shard_streams and len(encoded := msg.encode(report)) <= REPORT_BYTES:
-            self.shard_streams.note(seat, job)
-            self.host.tell_shard(seat, encoded)
-        else:
+        if not self._tell_shard(job, msg.encode(report), job):
             self.tell(leader, report)
 
     def _report_on(self, job: str) -> msg.StationReport:

@@ -593,6 +593,10 @@ class ShardHost(KeyHolder, Protocol):
     def unread_s(self) -> float:
         """For how long the oldest report that has come straight from a station has waited to be read."""
 
+    @property
+    def unopened_s(self) -> float:
+        """The same for the oldest telemetry."""
+
     def connect(self, stations: Sequence[str]) -> None:
         """Try to open a stream to each of these stations that has none. The core hears when one opens and ends."""
 

@@ -120,7 +120,7 @@ class SimulatedStream:
 class SimulatedShard:
     """A shard's host."""
 
-    behind_s = unread_s = 0.0
+    behind_s = unread_s = unopened_s = 0.0
     stream: SimulatedStream
 
     def __init__(self, shards: "SimulatedShards", seat: Seat) -> None:

@@ -58,7 +58,7 @@ _HANDED, _DONE = _Handed[ToShard | None], _Done[ToSequencer]
 class _Host:
     """A shard's own side: its core, its timers and its clock, which stands between two steps."""
 
-    behind_s = unread_s = 0.0
+    behind_s = unread_s = unopened_s = 0.0
 
     def __init__(self, site: Machine, fleet: Fleet, contacts: ContactPlan) -> None:
         self.name, self.speed = site.name, site.speed

@@ -116,7 +116,7 @@ class Heartbeat(codec.Message, frozen=True):
     is_drained: bool = False
     """Whether the sender knows that it is leaving the fleet, and holds no job's data."""
     taken_s: float = math.inf
-    """Until when the leader's shards have taken in what the stations sent: see `outbox.py`."""
+    """Until when all that the stations have sent ground control is taken: see `outbox.py`."""
     spare_bytes: float = math.inf
     """How much of the sender's disk new jobs and copies may take: see `dtn/disk_account.py`."""
     full_disks: tuple[str, ...] = ()
@@ -162,7 +162,7 @@ class Uplink(codec.Message, frozen=True):
 
 
 class Downlinked(codec.Message, frozen=True):
-    """A satellite's telemetry, on its way to the leader."""
+    """A satellite's telemetry, on its way to its link shard or to the leader."""
 
     body: bytes
 

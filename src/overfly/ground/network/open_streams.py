@@ -16,7 +16,7 @@ NOTICE_WALL_S = CALL_WALL_S
 PROBE_WALL_S = STUCK_WALL_S
 """An idle stream is tried this often, so that it has mostly ended before a message needs it."""
 REPORT_BYTES = 64 * 1024
-"""The largest message that a station may send to a shard. A longer report goes by the leader."""
+"""The largest message that a station may send to a shard. A longer one goes by the leader."""
 
 _Peer = TypeVar("_Peer")
 _Sent = TypeVar("_Sent")

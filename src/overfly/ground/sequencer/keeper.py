@@ -72,6 +72,8 @@ class FleetKeeper(FleetState):
         backlog. So unless it has changed much, that waits for the heartbeat, which tells it `exactly`.
         """
         news, told = self.membership.news(), self._news.unread
+        if (wait_s := self._shards.telemetry_wait_s) > max(news.unread.telemetry_s, self.wall(SAMPLE_WALL_S)):
+            news = replace(news, unread=news.unread._replace(telemetry_s=wait_s))
         if not exactly and math.dist(news.unread, told) < self.wall(SAMPLE_WALL_S):
             news = replace(news, unread=told)
         if news != self._news:
@@ -117,6 +119,7 @@ class FleetKeeper(FleetState):
     def _term_as_change(self) -> changes.TermChanged:
         term, sites = self.term, (owner.seat.site for owner in self._shards)
         leads_s = {site: self.membership.lead_s(site) for site in sites}
+        passed_on_s = min(self._shards.opened_s, self.now_s - max(self.membership.unread()))
         return changes.TermChanged(
-            term.since_s, term.confirmed_s, term.resumed_s, term.hearings_s, leads_s, self.now_s
+            term.since_s, term.confirmed_s, term.resumed_s, term.hearings_s, leads_s, self.now_s, passed_on_s
         )

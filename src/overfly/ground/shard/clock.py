@@ -37,6 +37,10 @@ class OnSequencersTime:
     def unread_s(self) -> float:
         return self._host.unread_s
 
+    @property
+    def unopened_s(self) -> float:
+        return self._host.unopened_s
+
     def set_by(self, past_s: float, own_lead_s: float) -> None:
         """Take in that the sequencer's clock is past `past_s`, and that the host's is at least `own_lead_s` ahead."""
         added_s, most_s = max(past_s - self._host.now(), min(self._added_s, -own_lead_s)), tolerated_s(self)

@@ -25,6 +25,7 @@ from overfly.ground.shard.deeds import Deeds
 from overfly.ground.shard.runner import JobRunner
 from overfly.ground.shard.station_reports import StationReports
 from overfly.ground.shard.stations import ToldStations
+from overfly.ground.shard.telemetry_link import TelemetryLink
 from overfly.ground.stream import messages as said
 from overfly.ground.stream.admission import Call, Pace
 from overfly.ground.stream.changes import (
@@ -60,7 +61,9 @@ class Shard:
         router = CommandRouter(Router(fleet, contacts), state)
         self._deeds = Deeds(host, router)
         self.jobs = JobRunner(host, state, handlers, router, self._deeds)
-        self.streams, self.reports = self._deeds.streams, StationReports(host, state, self.jobs)
+        self._telemetry = TelemetryLink(host, fleet)
+        self.streams = self._deeds.streams
+        self.reports = StationReports(host, state, self.jobs, self._telemetry)
         for kind in get_args(AnyChange):
             handlers.hear(kind, self._apply)
         handlers.hear(EvidenceRecalled, self._recall)
@@ -79,9 +82,11 @@ class Shard:
         """Begin a stream to a sequencer, in place of any other. Return the link that must receive its messages."""
         self.detach()
         self._begin_stream(to_sequencer)
+        self._telemetry.attach()
         return self.link
 
     def detach(self) -> None:
+        self._telemetry.detach()
         self.jobs.stand_still()
         self.link.close()
 
@@ -127,7 +132,11 @@ class Shard:
             self._keep_up_with_stations()
             clock = self.state.repeat_clock
             clock.count(self._host.now(), is_behind=self.state.is_behind)
-            self.link.send(Pace(self._host.behind_s, clock.stood_s, change.sent_s))
+            self._telemetry.flush(self.link.send)
+            host = self._host
+            self.link.send(
+                Pace(host.behind_s, clock.stood_s, change.sent_s, change.passed_on_s, host.unopened_s)
+            )
 
     def _end_stream_from_before(self, restart: Heard) -> None:
         """A station that has restarted is well, so no command may wait for its old stream to time out."""

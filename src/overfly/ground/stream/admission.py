@@ -1,5 +1,7 @@
 """What the sequencer and a shard say to each other about a new job, and about a client's call."""
 
+import math
+
 from overfly.ground.network import messages as msg
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.stream.requests import Answered, Request
@@ -27,6 +29,10 @@ class Pace(Message, frozen=True):
     """How much time the shard's clock of repeats has lost: see `network/repeat_clock.py`."""
     asked_s: float = 0.0
     """When the sequencer sent that heartbeat."""
+    passed_on_s: float = -math.inf
+    """As that heartbeat has it."""
+    unopened_s: float = 0.0
+    """How long the oldest telemetry has waited for the shard. All that came before it is in earlier batches."""
 
 
 ToSequencer = Pace

@@ -5,6 +5,7 @@ through the same states, and a shard has every change that came before any other
 A shard that starts later is brought up to date by `FleetKeeper.so_far`.
 """
 
+import math
 from typing import Generic, TypeVar
 
 from overfly.ground.estimation.fleet_state import FleetState
@@ -37,6 +38,8 @@ class TermChanged(Change[None], frozen=True):
     leads_s: dict[str, float]
     """By how much the clock of each shard's site is ahead of the sequencer's, at least: see `shard/clock.py`."""
     sent_s: float = 0.0
+    passed_on_s: float = -math.inf
+    """All that the stations had sent ground control by this time has been read, and passed on before this."""
 
     def apply(self, state: FleetState) -> None:
         term = state.term

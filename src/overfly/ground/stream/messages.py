@@ -6,6 +6,7 @@ Every write, plan and event passes through the sequencer, in the order of its sh
 
 from typing import TYPE_CHECKING, Any, ClassVar, Union
 
+from overfly.dtn.signatures import Signature
 from overfly.ground.bugs import Bug
 from overfly.ground.estimation.stores import RoomTaken
 from overfly.ground.network import messages as msg
@@ -14,7 +15,8 @@ from overfly.ground.records.schema import LiveJob
 from overfly.ground.stream import admission
 from overfly.ground.stream.changes import AnyChange, EvidenceRecalled
 from overfly.ground.stream.requests import QUEUED_WALL_S, Answered, Outcome, Request, Verdict
-from overfly.model.codec import Message
+from overfly.ground.stream.telemetry import Divided
+from overfly.model.codec import Extensible, Message
 from overfly.model.jobs.history import JobHistory
 from overfly.model.jobs.job import JobRecord
 from overfly.model.jobs.plan import Plan, PlanRequest, Progress
@@ -143,6 +145,19 @@ class Returned(Message, frozen=True):
 
     station: str
     encoded: bytes
+
+
+class Verified(Extensible, frozen=True, array_like=True):
+    divided: Divided
+    signature: Signature | None
+
+
+class TelemetryBatch(Message, frozen=True):
+    """The satellites' telemetry that has come to a link shard."""
+
+    sound: tuple[Verified, ...]
+    doubtful: tuple[bytes, ...]
+    """The bodies that it could not verify or believe. The sequencer judges those by itself."""
 
 
 class Doubted(Message, frozen=True):
@@ -297,6 +312,7 @@ ToSequencer = (
     | Erred
     | Unfollow
     | Returned
+    | TelemetryBatch
     | WatchSources
 )
 ToShard = (

@@ -4,7 +4,9 @@ from msgspec.structs import replace
 
 from overfly.model import codec
 from overfly.model.codec import Extensible
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.messaging.messages import Telemetry
+from overfly.model.messaging.vetting import check_telemetry, require
 
 
 class Divided(Extensible, frozen=True, array_like=True):
@@ -23,6 +25,12 @@ class Divided(Extensible, frozen=True, array_like=True):
             for report in whole.reports
         )
         return cls(replace(whole, reports=()), tuple(reports))
+
+
+def check_downlinked(fleet: Fleet, telemetry: Telemetry, now_s: float) -> None:
+    """Raise `Implausible` unless a satellite's telemetry can be true."""
+    require(not fleet.has_retired(telemetry.node, now_s), "it has retired")
+    check_telemetry(fleet, telemetry, now_s)
 
 
 def with_one_report(encoded: bytes) -> Telemetry:

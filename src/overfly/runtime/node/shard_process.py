@@ -74,7 +74,11 @@ class ShardProcessHost:
 
     @property
     def unread_s(self) -> float:
-        return self._inbox.backlog_s
+        return self._inbox.unread().reports_s
+
+    @property
+    def unopened_s(self) -> float:
+        return self._inbox.unread().telemetry_s
 
     def connect(self, stations: Sequence[str]) -> None:
         self._stations.connect(stations)
@@ -138,7 +142,7 @@ class ShardProcessHost:
     def _watch_backlog(self) -> None:
         """A queue makes no timer late, so it is counted as a lag by itself."""
         if (
-            max(self._sequencer.is_open * self._sequencer.lag_s, self.unread_s)
+            max(self._sequencer.is_open * self._sequencer.lag_s, self._inbox.backlog_s)
             > self._fleet.policy.queue.slow_clock_backlog_s
         ):
             self._site.send(Lagged(1))

@@ -6,8 +6,8 @@ message only if it is of the present term and epoch. So no job has two controlle
 """
 
 import math
-from collections.abc import Callable, Iterable, Iterator
-from itertools import count
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from itertools import count, product
 from typing import Any, TypeVar
 
 from overfly.ground.key_slots import shard_of
@@ -45,7 +45,10 @@ class ShardLink(Link):
         self.stood_s = 0.0
         """How much time its clock of repeats has lost: see `network/repeat_clock.py`."""
         self.taken_s = -math.inf
-        """It has taken in all that was sent to it before this time."""
+        """It has taken in what came of all that the stations had sent by this time."""
+        self.opened_s = -math.inf
+        """As a link shard, it has handed over all telemetry that it had got by this time."""
+        self._unopened_s = 0.0
         self.is_briefed = False
         """Whether it has been told all that is known of the fleet, and so must hear of every change."""
         self.has_inherited = False
@@ -67,6 +70,12 @@ class ShardLink(Link):
         """Whether it has started, and has left no heartbeat unanswered for long."""
         return self._host.now() <= self._unanswered_s + ROUND_WALL_S * self._host.speed
 
+    @property
+    def telemetry_wait_s(self) -> float:
+        """For how long telemetry may have waited, at this link shard or on its stream."""
+        silent_s = 0 if self.is_responsive else self._host.now() - max(self._unanswered_s, self.started_s)
+        return self._unopened_s + max(silent_s, self.process.lag_s)
+
     def is_stuck_after(self, wall_s: float) -> bool:
         self._silent_wall_s += wall_s
         return super().is_stuck_after(wall_s) or self._silent_wall_s > HUNG_WALL_S
@@ -75,18 +84,17 @@ class ShardLink(Link):
         self._silent_wall_s = 0
         if isinstance(message, Pace):
             self.is_behind = message.behind_s > SILENT_WALL_S * self._host.speed
-            self.taken_s, self.stood_s = self._host.now() - message.behind_s, message.stood_s
+            self.taken_s, self.stood_s = message.passed_on_s, message.stood_s
+            self.opened_s, self._unopened_s = message.asked_s - message.unopened_s, message.unopened_s
             self.round_trip.note((self._host.now() - message.asked_s) / self._host.speed)
             self._unanswered_s, answered, self.next_answer = math.inf, self.next_answer, Future()
             answered.resolve(None)
         else:
             super().receive(message)
 
-    def brief(self, so_far: Iterable[Message]) -> None:
-        """Send `so_far`. Until `open`, the shard then gets only what is sent to its `process` directly."""
+    def hold_back(self) -> None:
+        """Keep all changes and messages until `open`. The shard gets only what is sent to its `process` directly."""
         self.is_briefed, self._held_back = True, []
-        for message in so_far:
-            self.process.send(message)
 
     def open(self) -> None:
         """Send what has been held back."""
@@ -136,6 +144,8 @@ class Shards(Handlers):
         """Whether the shards run at several sites, and outlive the term: see `seats.py`."""
         self._owners: dict[int, ShardLink] = {}
         self._epochs = count(1)
+        self._lost_s = 0.0, -math.inf
+        """Since when telemetry may have lain at a shard that is gone, and by when it will have been sent again."""
         self._batch_timer = BatchTimer(host, self._send_batches)
         self.on_loss: Callable[[ShardLink, ShardLoss], None] = lambda owner, how: None
 
@@ -144,7 +154,10 @@ class Shards(Handlers):
 
     def start(self, number: int, term: Term, site: str) -> ShardLink:
         """Give the slots of this number to a new shard at `site`, in a new epoch."""
-        seat = Seat(site, self.term, next(self._epochs))
+        seat, now_s = Seat(site, self.term, next(self._epochs)), self._host.now()
+        if old := self._owners.get(number):
+            wait_s = max(old.telemetry_wait_s, self._lost_wait_s)
+            self._lost_s = now_s - wait_s, now_s + ROUND_WALL_S * self._host.speed
         owner = self._owners[number] = ShardLink(self._host, term, self, number, seat.epoch, seat)
         return owner
 
@@ -168,6 +181,13 @@ class Shards(Handlers):
         for item in items:
             shares.setdefault(self.of(key_of(item)), []).append(item)
         return shares
+
+    def brief(self, owners: Sequence[ShardLink], so_far: Sequence[Message]) -> None:
+        """Send new owners what is known `so_far`. One may answer with telemetry before the next has been told."""
+        for owner in owners:
+            owner.hold_back()
+        for owner, message in product(owners, so_far):
+            owner.process.send(message)
 
     def send_all(self, message: Message) -> None:
         for owner in self:
@@ -199,8 +219,23 @@ class Shards(Handlers):
 
     @property
     def taken_s(self) -> float:
-        """Until when the shards that may outlive this term have taken in all that was sent to them."""
-        return min(owner.taken_s for owner in self) if self.are_spread else math.inf
+        """Until when all that the stations have sent is taken: see `network/outbox.py`."""
+        return min(owner.taken_s for owner in self)
+
+    @property
+    def opened_s(self) -> float:
+        """Until when the link shards have handed over all telemetry."""
+        return min((owner.opened_s for owner in self), default=-math.inf)
+
+    @property
+    def telemetry_wait_s(self) -> float:
+        """For how long any satellite's telemetry may have been on its way through a link shard."""
+        return max([self._lost_wait_s, *(owner.telemetry_wait_s for owner in self._owners.values())])
+
+    @property
+    def _lost_wait_s(self) -> float:
+        (since_s, until_s), now_s = self._lost_s, self._host.now()
+        return now_s - since_s if now_s < until_s else 0
 
     @property
     def started_s(self) -> float:

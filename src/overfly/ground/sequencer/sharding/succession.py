@@ -79,9 +79,7 @@ class Succession:
     def begin(self) -> None:
         self._has_begun = True
         self._seats.record()
-        so_far = self._state.so_far()
-        for owner in self._shards:
-            owner.brief(so_far)
+        self._shards.brief(list(self._shards), self._state.so_far())
         for owner in self._shards:
             self._state.term.spawn(partial(self._hand_over, owner))
         self._state.term.spawn(self._watch)
@@ -128,7 +126,7 @@ class Succession:
         heir = self._shards.start(old.number, state.term, self._seats.site_for(old.number))
         if not self._has_begun:
             return old.close()
-        heir.brief(state.so_far())
+        self._shards.brief([heir], state.so_far())
         self._seats.record()
         old.close()
         state.term.spawn(partial(self._settle, heir, event))

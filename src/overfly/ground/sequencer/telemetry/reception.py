@@ -1,5 +1,7 @@
 """Takes in the nodes' telemetry and the stations' reports, and passes each report on to the shard of its job.
 
+A satellite's telemetry comes in a batch from its link shard, unless its station has no stream to that.
+
 A shard hears of each change before the reports that came with it. A report may start a repair, which must know the
 failed nodes.
 """
@@ -17,8 +19,8 @@ from overfly.ground.sequencer.telemetry.read_telemetry import ReadTelemetry
 from overfly.ground.sequencer.telemetry.watch import FleetWatch
 from overfly.ground.site_parts import SiteParts
 from overfly.ground.stream import messages as said
-from overfly.ground.stream.telemetry import Divided, with_one_report
-from overfly.model.messaging.vetting import Implausible, check_telemetry, require
+from overfly.ground.stream.telemetry import Divided, check_downlinked, with_one_report
+from overfly.model.messaging.vetting import Implausible
 
 Received = msg.Downlinked | msg.StationTelemetry | msg.StationReport
 
@@ -40,6 +42,7 @@ class Reception:
         self.telemetry_s = -math.inf
         """When any satellite's telemetry last came."""
         shards.hear(said.Returned, self._returned)
+        shards.hear(said.TelemetryBatch, self._take_batch)
 
     def hear(self, message: Received) -> None:
         match message:
@@ -61,14 +64,23 @@ class Reception:
         if isinstance(message := self._vetted(word.station, word.encoded), Received):
             self.hear(message)
 
+    def _take_batch(self, batch: said.TelemetryBatch) -> None:
+        fleet, now_s = self._state.fleet, self._host.now()
+        for one in batch.sound:
+            telemetry = one.divided.telemetry
+            if self._signer.accepts(telemetry, one.signature) and not fleet.has_retired(
+                telemetry.node, now_s
+            ):
+                self._take_from_satellite(one.divided)
+        for body in batch.doubtful:
+            self._open(body)
+
     def _open(self, body: bytes) -> None:
         """Take in a satellite's telemetry if it is signed, is new and can be true."""
-        fleet, now_s = self._state.fleet, self._host.now()
         if (telemetry := self._signer.open_telemetry(body)) is None:
             return
         try:
-            require(not fleet.has_retired(telemetry.node, now_s), "it has retired")
-            check_telemetry(fleet, telemetry, now_s)
+            check_downlinked(self._state.fleet, telemetry, self._host.now())
         except Implausible as error:
             return self._host.reject("control_bundle", telemetry.node, str(error))
         self._take_from_satellite(Divided.of(telemetry))

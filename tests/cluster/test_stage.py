@@ -13,12 +13,21 @@ MOST_FOR_A_PLAN = {
     "from shard Asked Log": 3,
     "straight to stations": 6,
     "straight from stations": 6,
+    "telemetry to link shards": 15,
+    "from shard TelemetryBatch": 15,
+    "to shard Reported": 12,
     "records: transactions": 7,
     "tries at a first plan": 2,
 }
 """Each counts all kinds of message or write that begin so. A busy host causes repairs, so each new plan counts too."""
-BY_THE_SEQUENCER = ("from shard Asked Relay", "from shard Returned", "in StationReport", "out Uplink")
-"""The commands and reports that still pass it. There were over four for a plan while all did."""
+BY_THE_SEQUENCER = (
+    "from shard Asked Relay",
+    "from shard Returned",
+    "in StationReport",
+    "in Downlinked",
+    "out Uplink",
+)
+"""The commands, reports and telemetry that still reach it singly. There were over ten for a plan while all did."""
 
 
 def test_a_job_costs_the_sequencer_few_messages_and_writes(tmp_path: Path) -> None:
@@ -33,4 +42,6 @@ def test_a_job_costs_the_sequencer_few_messages_and_writes(tmp_path: Path) -> No
         count = sum(count for kind, count in run.counts.items() if kind.startswith(start))
         assert jobs / 2 < count <= most * plans, (start, run.counts)
     assert sum(run.counts[kind] for kind in BY_THE_SEQUENCER) <= plans, run.counts
+    assert 0 < run.counts["records: keys put for telemetry"] <= run.counts["records: transactions"]
+    assert not {"to shard Heard", "to shard StoreReported"} & run.counts.keys()
     assert run.duties_cpu_s["ledger: check and enter"] > 0

@@ -7,6 +7,7 @@ from overfly.dtn.signatures import Signer
 from overfly.ground.leader import Leader
 from overfly.ground.network.messages import Downlinked, StationReport
 from overfly.ground.shard.shard import Shard
+from overfly.ground.station import StationCore
 from overfly.model.fleets.variation import EXACT, Variation
 from overfly.model.jobs.job import Answer
 from overfly.model.jobs.plan import Output
@@ -134,6 +135,17 @@ class Stage(Trial):
         """Hand the leader telemetry that the test has made up."""
         signer = Signer(self.world.machines[telemetry.node], on_ground=False)
         self.ground_control.handle(Downlinked(signer.sign(telemetry.node, telemetry)))
+
+    @property
+    def plain_station(self) -> StationCore:
+        fleet = self.world.fleet
+        return self.world.machines[next(it.name for it in fleet.stations if it.name not in fleet.sites)].core
+
+    def downlink_at_a_station(self, telemetry: Telemetry) -> bytes:
+        """Have telemetry that the test has made up come down at a plain station. Return its signed body."""
+        body = Signer(self.world.machines[telemetry.node], on_ground=False).sign(telemetry.node, telemetry)
+        self.plain_station.read_control_bundle(body)
+        return body
 
     def report(self, report: StationReport) -> None:
         """Hand the leader a report that the test has made up. Its station says the same whenever it is asked."""

@@ -2,7 +2,7 @@
 
 import hmac
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import pytest
 from msgspec.structs import replace
@@ -248,3 +248,37 @@ def test_a_new_leader_takes_no_telemetry_again(
     tmp_path: Path, control_bundles: list[ControlBundle], ahead_s: float, read_before_s: float
 ) -> None:
     assert not is_taken_by_two_leaders(tmp_path, ahead_s=ahead_s, read_before_s=read_before_s)
+
+
+def test_telemetry_is_taken_once_whichever_shard_has_verified_it(
+    tmp_path: Path, control_bundles: list[ControlBundle]
+) -> None:
+    stage = Stage(tmp_path, chain(), policy="shards.count = 3")
+    stage.until("delivered")
+    name, leader = stage.world.fleet.satellites[0].name, stage.ground_control
+    telemetry = Telemetry(name, 0, stage.now_s, (), ())
+    with patch.object(leader.sequencer.watch, "hear_satellite", return_value=([], [])) as taken:
+        body = stage.downlink_at_a_station(telemetry)
+        stage.run(10)
+        stage.plain_station.read_control_bundle(body)
+        stage.run(10)
+        stage.strike_shard(leader.sequencer.shards.of(name).process.shard)
+        stage.run(600)
+        stage.plain_station.read_control_bundle(body)
+        stage.run(10)
+        leader.handle(Downlinked(body))
+    assert [call.args[0] for call in taken.call_args_list].count(telemetry) == 1
+
+
+def test_a_flood_of_forged_telemetry_is_rejected_and_little_of_it_gets_past_the_link_shard(
+    tmp_path: Path, control_bundles: list[ControlBundle]
+) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until("delivered")
+    victim, forger = (satellite.name for satellite in stage.world.fleet.satellites[:2])
+    signer, at_s = Signer(stage.world.machines[forger], on_ground=False), stage.now_s + 100
+    for _ in range(200):
+        stage.plain_station.read_control_bundle(signer.sign(victim, Telemetry(victim, 0, at_s, (), ())))
+    stage.run(10)
+    assert 0 < len(stage.all("rejected", why="the signature is invalid")) <= 10
+    assert stage.ground_control.state.detector.heard_s(victim) < at_s

@@ -128,15 +128,22 @@ def test_the_report_of_a_silent_station_expires_though_the_leader_is_behind(
     assert not holders.is_product_on_ground
 
 
+@pytest.mark.usefixtures("way")
 def test_no_command_is_sent_again_while_its_answer_may_lie_unread(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     stage = Stage(tmp_path, chain(not_before_s=5000))
     stage.until("admitted")
     site, sent = stage.world.machines[stage.leader()].core, list[object]()
-    handle = site.handle
-    monkeypatch.setattr(site, "handle", lambda word: isinstance(word, msg.Downlinked) or handle(word))
-    monkeypatch.setattr(site.membership, "unread", lambda: Unread(telemetry_s=2000))
+    (shard,) = stage.shards()
+    is_straight = site.host.name in shard.core.streams
+    reader = shard.core.reports if is_straight else site
+    handle = reader.handle
+    monkeypatch.setattr(reader, "handle", lambda word: isinstance(word, msg.Downlinked) or handle(word))
+    if is_straight:
+        monkeypatch.setattr(shard, "unopened_s", 2000)
+    else:
+        monkeypatch.setattr(site.membership, "unread", lambda: Unread(telemetry_s=2000))
     stage.run(60)
     monkeypatch.setattr(Commands, "_send_second", lambda *_: None)
     monkeypatch.setattr(Uplinks, "send", lambda _, satellite, word, *way: sent.append(word))

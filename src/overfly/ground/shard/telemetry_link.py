@@ -53,7 +53,7 @@ class TelemetryLink:
         except (Implausible, *UNREADABLE):
             if len(self._doubtful) < _MOST_DOUBTFUL:
                 self._doubtful.append(body)
-        self._timer.set()
+        self._timer.send_or_set()
 
     def _send_batch(self) -> None:
         if self._to_sequencer and (self._sound or self._doubtful):

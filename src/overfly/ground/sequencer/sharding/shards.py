@@ -207,6 +207,10 @@ class Shards(Handlers):
         self.of(key).reports.append(encoded)
         self._batch_timer.set()
 
+    def end_batch(self) -> None:
+        """Send the batches at once, unless too many have lately left."""
+        self._batch_timer.send_or_set()
+
     def _send_batches(self) -> None:
         for owner in self:
             if owner.is_open:

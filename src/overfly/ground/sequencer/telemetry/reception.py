@@ -51,7 +51,8 @@ class Reception:
             case msg.StationTelemetry():
                 self._take_from_station(Divided.of(message.telemetry))
             case msg.StationReport():
-                self.station_reported(message)
+                return self.station_reported(message)
+        self._shards.end_batch()
 
     def station_reported(self, report: msg.StationReport) -> None:
         self._state.tell_of_stations()
@@ -74,6 +75,7 @@ class Reception:
                 self._take_from_satellite(one.divided)
         for body in batch.doubtful:
             self._open(body)
+        self._shards.end_batch()
 
     def _open(self, body: bytes) -> None:
         """Take in a satellite's telemetry if it is signed, is new and can be true."""

@@ -23,6 +23,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [sequencer and shard](sequencer-and-shard.md) | the leader in two halves that speak only by messages |
 | [shards in processes](shards-in-processes.md) | slots, epochs and replacing a shard; half the leader's loop, for a quarter more in all |
 | [shards at several sites](shards-at-several-sites.md), [hosts that only plan](hosts-that-only-plan.md) | shards that outlive the sequencer; planners on any number of machines |
+| [link shards](link-shards.md) | telemetry is verified by shards and travels in batches; one key a write notes what has been read |
 | [shards send their own commands](shards-send-their-own-commands.md) | streams from each shard to each station, and why a replaced shard is still harmless |
 | [new orbits](new-orbits.md) | versions of the fleet, and a contact plan that is mended and not made again |
 | [hails](hails.md) | reaching a satellite that knows none of its passes |

@@ -10,6 +10,7 @@ from overfly.ground.shard.runner import JobRunner
 from overfly.ground.stream import messages as said
 from overfly.ground.stream.batches import BURST
 from overfly.model.messaging.messages import Report, Telemetry
+from overfly.model.shares import Share
 from overfly.model.timeouts import SILENT_WALL_S
 from tests.simulation.stage import Stage
 from tests.simulation.test_shards import nine_jobs, owner
@@ -96,6 +97,25 @@ def test_a_station_keeps_telemetry_for_as_long_as_its_link_shard_is_behind_with_
     stage.run(600)
     assert heard[telemetry.node].at_s == telemetry.at_s
     assert job_shard.state.overdue_s(stage.now_s - 60) < stage.now_s
+
+
+def test_telemetry_waits_for_its_share_of_a_busy_sequencer_and_is_kept_meanwhile(
+    tmp_path: Path, monkeypatch: Patch
+) -> None:
+    stage, turns = waiting_job(tmp_path), []
+    telemetry, job_shard = report_from_afar(stage), owner(stage, "a").core
+    site = stage.world.machines[stage.leader()]
+    monkeypatch.setattr(site, "shares", mock.Mock(is_idle=False, add=lambda *turn: turns.append(turn)))
+    stage.downlink_at_a_station(telemetry)
+    stage.run(20 * SILENT_WALL_S * site.speed)
+    assert turns and telemetry.node not in (heard := job_shard.jobs.controllers["a"].telemetry.satellites)
+    assert stage.ground_control.state.is_overloaded and job_shard.state.overdue_s(telemetry.at_s + 60) > stage.now_s
+    assert site.core.heartbeat().taken_s <= telemetry.at_s
+    for share, take in turns:
+        assert share is Share.NEWS
+        take()
+    stage.run(5)
+    assert heard[telemetry.node].at_s == telemetry.at_s
 
 
 def test_a_shard_hears_of_a_restart_before_the_report_that_came_with_it(

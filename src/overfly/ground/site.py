@@ -159,6 +159,11 @@ class SiteCore(StationCore):
         return max(self.leader.sequencer.planners.backlog_s, self.leader.sequencer.queue.backlog_s)
 
     @property
+    def telemetry_backlog_s(self) -> float:
+        """How long the oldest telemetry from a link shard has waited for the sequencer."""
+        return self.leader.state.handed_over.wait_s if self.leader else 0
+
+    @property
     def nodes_down(self) -> int:
         """How many nodes this site considers down, if it leads."""
         return len(self.leader.state.down()) if self.leader else 0

@@ -10,15 +10,16 @@ from overfly.ground.estimation.failure_detector import FailureDetector
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Heartbeat
-from overfly.ground.network.stations import StationNews
+from overfly.ground.network.stations import StationNews, Unread
 from overfly.ground.sequencer.sharding.shards import Shards
+from overfly.ground.sequencer.telemetry.handed_over import HandedOver
 from overfly.ground.sequencer.telemetry.known_nodes import KnownNodes
 from overfly.ground.stream import changes
 from overfly.ground.stream.changes import Change
 from overfly.ground.term import Term
 from overfly.model.codec import Message
 from overfly.model.fleets.fleet import Fleet
-from overfly.model.ports import Host
+from overfly.model.ports import SiteHost
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, ROUND_WALL_S, SAMPLE_WALL_S
 
 _Effect = TypeVar("_Effect")
@@ -28,13 +29,14 @@ class FleetKeeper(FleetState):
     membership: Membership
 
     def __init__(
-        self, host: Host, fleet: Fleet, contacts: ContactPlan, membership: Membership, shards: Shards
+        self, host: SiteHost, fleet: Fleet, contacts: ContactPlan, membership: Membership, shards: Shards
     ) -> None:
         super().__init__(host, fleet, contacts, membership, Term(host.now(), on_change=self._send_term))
         if lead := membership.lead:
             self.detector = FailureDetector(fleet.policy.detection, lead.down, lead.suspicions)
         self.known_nodes = KnownNodes(lead)
         self._shards, self.term_number = shards, shards.term
+        self.handed_over = HandedOver(host)
         self._news = StationNews()
         self._stores: dict[str, changes.StoreReported] = {}
         self.behind: dict[str, int] = {}
@@ -47,13 +49,19 @@ class FleetKeeper(FleetState):
         """For how long the shards' messages wait here to be read."""
         return max((owner.process.lag_s for owner in self._shards), default=0)
 
+    def unread(self) -> Unread:
+        """Telemetry may also wait at a link shard, and then here. A passing delay on that way is not counted."""
+        unread, wait_s = self.membership.unread(), self._shards.telemetry_wait_s + self.handed_over.wait_s
+        is_longer = wait_s > max(unread.telemetry_s, self.wall(SAMPLE_WALL_S))
+        return unread._replace(telemetry_s=wait_s) if is_longer else unread
+
     @property
     def is_overloaded(self) -> bool:
         """The inbox lets telemetry wait for the time of a call before it hurries, so only a longer wait counts."""
         unread = self.membership.unread()
         return (
             unread.reports_s > self.wall(BEAT_WALL_S)
-            or unread.telemetry_s > self.wall(CALL_WALL_S + ROUND_WALL_S)
+            or max(unread.telemetry_s, self.handed_over.wait_s) > self.wall(CALL_WALL_S + ROUND_WALL_S)
             or self.stream_lag_s > self.wall(ROUND_WALL_S)
         )
 
@@ -71,9 +79,7 @@ class FleetKeeper(FleetState):
         The age of a backlog changes with each report that is read. To tell every shard each time would feed the
         backlog. So unless it has changed much, that waits for the heartbeat, which tells it `exactly`.
         """
-        news, told = self.membership.news(), self._news.unread
-        if (wait_s := self._shards.telemetry_wait_s) > max(news.unread.telemetry_s, self.wall(SAMPLE_WALL_S)):
-            news = replace(news, unread=news.unread._replace(telemetry_s=wait_s))
+        news, told = replace(self.membership.news(), unread=self.unread()), self._news.unread
         if not exactly and math.dist(news.unread, told) < self.wall(SAMPLE_WALL_S):
             news = replace(news, unread=told)
         if news != self._news:
@@ -119,7 +125,7 @@ class FleetKeeper(FleetState):
     def _term_as_change(self) -> changes.TermChanged:
         term, sites = self.term, (owner.seat.site for owner in self._shards)
         leads_s = {site: self.membership.lead_s(site) for site in sites}
-        passed_on_s = min(self._shards.opened_s, self.now_s - max(self.membership.unread()))
+        passed_on_s = min(self._shards.opened_s, self.handed_over.opened_s, self.now_s - max(self.membership.unread()))
         return changes.TermChanged(
             term.since_s, term.confirmed_s, term.resumed_s, term.hearings_s, leads_s, self.now_s, passed_on_s
         )

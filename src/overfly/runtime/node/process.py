@@ -324,7 +324,7 @@ class NodeProcess:
         """Record a lag whenever jobs wait too long for a planner, or reports to be read, to slow the clock."""
         while True:
             await asyncio.sleep(ROUND_WALL_S)
-            backlog_s = max(site.planning_backlog_s, self._inbox.backlog_s)
+            backlog_s = max(site.planning_backlog_s, site.telemetry_backlog_s, self._inbox.backlog_s)
             if backlog_s > site.fleet.policy.queue.slow_clock_backlog_s:
                 self._count(Stat.LAGS)
 

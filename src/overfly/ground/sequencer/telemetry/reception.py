@@ -66,16 +66,16 @@ class Reception:
             self.hear(message)
 
     def _take_batch(self, batch: said.TelemetryBatch) -> None:
-        fleet, now_s = self._state.fleet, self._host.now()
-        for one in batch.sound:
-            telemetry = one.divided.telemetry
-            if self._signer.accepts(telemetry, one.signature) and not fleet.has_retired(
-                telemetry.node, now_s
-            ):
-                self._take_from_satellite(one.divided)
+        self._state.handed_over.add(batch.sound, self._shards.opened_s, self._take_verified)
         for body in batch.doubtful:
             self._open(body)
         self._shards.end_batch()
+
+    def _take_verified(self, verified: said.Verified) -> None:
+        telemetry, state = verified.divided.telemetry, self._state
+        is_wanted = state.term.is_open and not state.fleet.has_retired(telemetry.node, state.now_s)
+        if is_wanted and self._signer.accepts(telemetry, verified.signature):
+            self._take_from_satellite(verified.divided)
 
     def _open(self, body: bytes) -> None:
         """Take in a satellite's telemetry if it is signed, is new and can be true."""

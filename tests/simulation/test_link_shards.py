@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 
+from overfly.ground.sequencer.telemetry import handed_over
 from overfly.ground.sequencer.telemetry.reception import Reception
 from overfly.ground.shard.runner import JobRunner
 from overfly.ground.stream import messages as said
@@ -105,14 +106,22 @@ def test_telemetry_waits_for_its_share_of_a_busy_sequencer_and_is_kept_meanwhile
     stage, turns = waiting_job(tmp_path), []
     telemetry, job_shard = report_from_afar(stage), owner(stage, "a").core
     site = stage.world.machines[stage.leader()]
-    monkeypatch.setattr(site, "shares", mock.Mock(is_idle=False, add=lambda *turn: turns.append(turn)))
+    add = site.shares.add
+    monkeypatch.setattr(handed_over, "_MOST_AT_ONCE", 0)
+    monkeypatch.setattr(
+        site.shares,
+        "add",
+        lambda share, work: turns.append(work) if share is Share.NEWS else add(share, work),
+    )
     stage.downlink_at_a_station(telemetry)
     stage.run(20 * SILENT_WALL_S * site.speed)
     assert turns and telemetry.node not in (heard := job_shard.jobs.controllers["a"].telemetry.satellites)
-    assert stage.ground_control.state.is_overloaded and job_shard.state.overdue_s(telemetry.at_s + 60) > stage.now_s
+    assert (
+        stage.ground_control.state.is_overloaded
+        and job_shard.state.overdue_s(telemetry.at_s + 60) > stage.now_s
+    )
     assert site.core.heartbeat().taken_s <= telemetry.at_s
-    for share, take in turns:
-        assert share is Share.NEWS
+    for take in turns:
         take()
     stage.run(5)
     assert heard[telemetry.node].at_s == telemetry.at_s

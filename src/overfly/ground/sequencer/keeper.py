@@ -125,7 +125,9 @@ class FleetKeeper(FleetState):
     def _term_as_change(self) -> changes.TermChanged:
         term, sites = self.term, (owner.seat.site for owner in self._shards)
         leads_s = {site: self.membership.lead_s(site) for site in sites}
-        passed_on_s = min(self._shards.opened_s, self.handed_over.opened_s, self.now_s - max(self.membership.unread()))
+        passed_on_s = min(
+            self._shards.opened_s, self.handed_over.opened_s, self.now_s - max(self.membership.unread())
+        )
         return changes.TermChanged(
             term.since_s, term.confirmed_s, term.resumed_s, term.hearings_s, leads_s, self.now_s, passed_on_s
         )

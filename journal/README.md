@@ -75,6 +75,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [orders and incarnations](orders-and-incarnations.md) | why orders are kept in memory only |
 | [pauses](pauses.md) | how a satellite knows that it was frozen |
 | [real bytes](real-bytes.md) | large pieces written beside the loop; a linear pacer; products sent by the API process |
+| [wake-ups](wake-ups.md) | one wake-up for a timer on a slowed clock; why idle rounds stay; a quick reader for Overfly's own bundles |
 | [wire and radio](wire-and-radio.md) | BPv7 and TCPCLv4, paced on a fast clock |
 | [other DTN nodes](other-dtn-nodes.md) | reading what real nodes send, and a job through HDTN |
 | [a satellite's processor time](what-a-satellite-costs.md), [its memory](a-satellites-memory.md), [fewer telecommands](fewer-telecommands.md) | where they go, and what was saved |

@@ -24,11 +24,16 @@ BUDGETS = {
     "rows deleted": 230,
     "syncs": 285,
     "timers": 290,
+    "wake-ups": 975,
     "control bundles": 175,
     "pieces": 205,
     "signals": 220,
 }
-"""For each job, on all satellites together. Each is about a quarter above what was counted."""
+"""For each job, on all satellites together. Each is about a quarter above what was counted.
+
+A wake-up is a moment at which a satellite has a timer due, a bundle, or a contact's start or end. A real radio adds its
+rounds, which `tests/runtime/radio/test_wake_ups.py` counts.
+"""
 _BUNDLES = {ControlBundle: "control bundles", DataBundle: "pieces", CustodySignal: "signals"}
 _ROWS = {"put": "rows written", "get": "rows read", "label": "rows read", "delete": "rows deleted"}
 
@@ -36,14 +41,14 @@ _ROWS = {"put": "rows written", "get": "rows read", "label": "rows read", "delet
 def test_a_job_stays_within_its_budgets(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     trial, counts = Trial(tmp_path, "dense", make_workload(1, JOBS, 1, max_lat_deg=50)), Counter[str]()
     machines, satellites = trial.world.machines, [it.name for it in trial.world.fleet.satellites]
-    unsynced = set[MemoryDisk]()
+    unsynced, woken = set[MemoryDisk](), set[tuple[str, float]]()
 
     def watch(owner: type, name: str, note: Callable[..., object]) -> None:
         method = getattr(owner, name)
 
-        def watched(*args: Any) -> Any:
+        def watched(*args: Any, **named: Any) -> Any:
             note(*args)
-            return method(*args)
+            return method(*args, **named)
 
         monkeypatch.setattr(owner, name, watched)
 
@@ -61,10 +66,14 @@ def test_a_job_stays_within_its_budgets(tmp_path: Path, monkeypatch: pytest.Monk
     watch(MemoryDisk, "sync", note_sync)
     watch(Machine, "at", lambda machine, *_: counts.update(["timers"] * (machine.name in satellites)))
     watch(SatelliteCore, "receive", lambda _core, _peer, bundle: counts.update([_BUNDLES[type(bundle)]]))
+    watch(Machine, "at", lambda machine, time_s, _: woken.add((machine.name, max(time_s, machine.now()))))
+    for name in ("receive", "link_up", "link_down"):
+        watch(SatelliteCore, name, lambda core, *_: woken.add((core.host.name, core.host.now())))
     for fault in make_churn(trial.world.fleet, 1, HOURS):
         trial.inject(fault)
     trial.world.timeline.run_until(HOURS * 3600)
 
     assert sum(event["event"] == "delivered" for event in trial.events) == JOBS
+    counts["wake-ups"] = sum(name in satellites and time_s <= HOURS * 3600 for name, time_s in woken)
     each = {what: round(counts[what] / JOBS) for what in BUDGETS}
     assert all(0 < each[what] <= most for what, most in BUDGETS.items()), each

@@ -18,7 +18,7 @@ from tests.simulation.reading import reader
 
 FIELD = shapely.Point(23.03, 37.9).buffer(0.02)
 NEXT_FIELD = shapely.Point(23.04, 37.9).buffer(0.02)
-POLICY = "[policy.pool]", "repeats_ahead = 1", "repeats_at_once = 1", "span_s = 86400", "hold_s = 7200"
+POLICY = "[policy.pool]", "repeats = 1", "span_s = 86400", "hold_s = 7200"
 
 
 def admitted(client: Client, recipe: str, area: shapely.Polygon, given: Terms) -> tuple[str, list[str]]:

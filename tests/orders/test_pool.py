@@ -26,7 +26,7 @@ class Ground:
         self.now_s, self.admits, self.orders = 0.0, True, 0
         self.cells: dict[str, tuple[Job, float]] = {}
         self.cancelled: list[str] = []
-        policy = PoolPolicy(repeats_ahead=2, repeats_at_once=2)
+        policy = PoolPolicy(repeats=2)
         self.pool = Pool(policy, datetime(2027, 1, 4, tzinfo=UTC), self)
         for _ in range(crowd):
             assert self.order(**terms) == []

@@ -130,9 +130,8 @@ class Pool:
         policy = self._policy
         hold_s = min(policy.hold_s, policy.hold_share * order.deadline_s)
         cells_start_s = max(wish.start_s + min(policy.lead_s, hold_s), now_s + hold_s)
-        is_held = wish.start_s < now_s + hold_s
         # Routine orders must not hold up an urgent one that could be captured at once.
-        only_urgent = wish.is_urgent and is_held
+        only_urgent = wish.is_urgent and wish.start_s < now_s + hold_s
         crowd = self._crowds.around(wish, shape, only_urgent=only_urgent)
         if (
             not crowd.repeats
@@ -153,8 +152,7 @@ class Pool:
             )
 
         found = {cell: next(filter(serves, self._open.get(cell, ())), None) for cell in outlines}
-        is_crowded = crowd.repeats >= (policy.repeats_at_once if is_held else policy.repeats_ahead)
-        if not is_crowded and list(found.values()).count(None) >= len(shape.captures):
+        if crowd.repeats < policy.repeats and list(found.values()).count(None) >= len(shape.captures):
             return None
         offer = wish._replace(start_s=cells_start_s, tile_mb=_rounded_up(crowd.tile_mb))
         deadline_s = wish.start_s + order.deadline_s - min(policy.merge_s, hold_s) - cells_start_s

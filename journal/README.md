@@ -48,6 +48,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [planner](planner.md), [shorter waits](shorter-waits.md) | placing and routing a job; prices, and the express lane |
 | [one search](one-search.md) | overflights, processors and aggregator by one objective; what was tuned, and where the rest of the latency lies |
 | [finishing on the ground](finishing-on-the-ground.md) | which jobs get the passes, lines and processors of the stations |
+| [shared tiles](shared-tiles.md) | how orders that crowd a place share cells, and why that ends refusals but not waits |
 | [products as inputs](products-as-inputs.md) | how a job reads the product of another, which may be under way, and what keeps that product |
 | [moves](moves.md) | which routine jobs make way for an urgent one, and why lost word of it does no harm |
 | [exchanges](exchanges.md), [patient work](patient-work.md) | better plans after admission, for urgent jobs and for those that wait |

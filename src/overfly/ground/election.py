@@ -62,7 +62,7 @@ class Election:
         host: SiteHost,
         fleet: Fleet,
         membership: Membership,
-        make_leader: Callable[[int], Leader],
+        make_leader: Callable[[int, float], Leader],
         send_heartbeat: Callable[[], None],
         take: Callable[[Message], None],
     ) -> None:
@@ -185,6 +185,7 @@ class Election:
         is_fit = self._membership.is_fit_to_lead
         if not (may_stand and is_fit) or (holder != name and self._membership.has_just_woken):
             return
+        asked_s = self._host.now()
         term = await self._host.records.commit({LEADER: seen}, {LEADER: name.encode()})
         if term is not None:
             if entry is not None and seen != self.renewed_term:
@@ -192,10 +193,10 @@ class Election:
                     self._membership.first_tries.missed_majority(self._host.now())
                 # Count the old leader as faulty even if its heartbeats went on: its API may have been stuck.
                 self._membership.first_tries.trouble(holder)
-            await self._become_leader(term, seen)
+            await self._become_leader(term, seen, (self._host.now() - asked_s) / self._host.speed)
 
-    async def _become_leader(self, term: int, previous_term: int) -> None:
-        leader, self.recovering_term = self._make_leader(term), term
+    async def _become_leader(self, term: int, previous_term: int, round_trip_wall_s: float) -> None:
+        leader, self.recovering_term = self._make_leader(term, round_trip_wall_s), term
         leader.pass_on = self.to_leader
         self._send_heartbeat()
         try:

@@ -25,12 +25,12 @@ _Result = TypeVar("_Result")
 
 
 class Leader:
-    def __init__(self, site: SiteParts, term: int) -> None:
+    def __init__(self, site: SiteParts, term: int, round_trip_wall_s: float) -> None:
         self._tell, self._registry, self._host = site.tell, site.registry, site.host
         self.pass_on: Callable[[msg.Message], bool] = lambda _: False
         """Gives a request to the next term, and returns whether that will answer it."""
         self._turned_away = TurnedAway()
-        self._make_sequencer = partial(Sequencer, site, term)
+        self._make_sequencer = partial(Sequencer, site, term, round_trip_wall_s)
         self._start_over()
 
     def _start_over(self) -> None:

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.computing import ComputingStation
 from overfly.ground.election import Election
+from overfly.ground.follower import Follower
 from overfly.ground.leader import Leader
 from overfly.ground.monitoring.hosts import HostWatch
 from overfly.ground.monitoring.logbook import Logbook
@@ -130,6 +131,7 @@ class SiteCore(StationCore):
             self._raise_alarm,
         )
         self._surplus = Surplus(host, self.membership, self.calls, self.products, self.registry, checked)
+        self._follower = Follower(host, fleet, contacts, lambda: self.claims_term)
         parts = SiteParts(
             host,
             fleet,
@@ -140,6 +142,7 @@ class SiteCore(StationCore):
             self.tell,
             self.calls,
             self.read,
+            self._follower,
         )
         make_leader = partial(Leader, parts)
         self._election = Election(
@@ -259,6 +262,8 @@ class SiteCore(StationCore):
             self.leader.term.resign()  # Only a later leader can have sent that.
         if isinstance(message, msg.Heartbeat):
             self._election.hear(message)
+            if message is self.membership.lead and message.station != self.host.name:
+                self._follower.hear(message.jobs)
             if self._tenancy and message.station in self.fleet.sites:
                 self._tenancy.hear(message.station, message.tenure)
         if isinstance(message, msg.Admit) and self.calls.is_repeat(message.caller, message.call_id):

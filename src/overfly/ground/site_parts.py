@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from overfly.contacts.plan import ContactPlan
 from overfly.contacts.routes import Router
+from overfly.ground.follower import Follower
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Message
@@ -24,3 +25,4 @@ class SiteParts(NamedTuple):
     calls: Calls
     read: Callable[[str, bytes], Message | None]
     """As `StationCore.read`."""
+    follower: Follower

@@ -321,16 +321,13 @@ Prefixes = str | tuple[str, ...]
 """How some keys begin. Of several prefixes, none begins with another."""
 
 
-class Records(Protocol):
-    """The replicated store. Calls are linearizable, and fail with `Unavailable` after a bounded time."""
+class Reads(Protocol):
+    """The calls that read the records. They fail with `Unavailable` after a bounded time."""
 
     def get(self, key: str) -> Future[Entry | None]: ...
 
     def get_many(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
         """Return the entry for each of `keys`, or None where there is none, all from one consistent snapshot."""
-
-    def get_applied(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
-        """As `get_many`, from this site's own replica. That takes no round trip, and may lack the latest writes."""
 
     def changed(self, prefix: Prefixes, since: int) -> Future[list[Entry]]:
         """Return the entries under `prefix` that were written after revision `since`, from one consistent snapshot."""
@@ -339,6 +336,22 @@ class Records(Protocol):
         """Return the first `limit` entries under `prefix` whose keys are greater than `after`, in order of key.
 
         Return fewer if their values reach `PAGE_BYTES`.
+        """
+
+
+class Records(Reads, Protocol):
+    """The replicated store. Calls are linearizable, and fail with `Unavailable` after a bounded time."""
+
+    def get_applied(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
+        """As `get_many`, from this site's own replica. That takes no round trip, and may lack the latest writes."""
+
+    def applied_revisions(self, prefix: str) -> Future[dict[str, int]]:
+        """Return the revision of each key under `prefix`, from this site's own replica likewise."""
+
+    def as_of(self, revision: int) -> Reads:
+        """Return reads that show every commit up to `revision`, and may lack later ones.
+
+        They take no round trip once this site's own replica has got so far.
         """
 
     def commit(
@@ -391,6 +404,12 @@ class Planners(Protocol):
 
     def apply(self, change: Sequence[Reservations]) -> None:
         """Replace some jobs' reservations with those in `change`, in every worker's replica of the ledger."""
+
+    def stand_by(self, versions: Sequence[FleetVersion], held: Iterable[Reservations]) -> None:
+        """Have the workers hold this, unless they serve another site. After a `reset` they need only the differences.
+
+        A site may call this only while it claims no term.
+        """
 
     def follow(self, versions: Sequence[FleetVersion]) -> None:
         """Have every worker plan by these versions of the fleet, until the next `reset`."""

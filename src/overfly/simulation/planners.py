@@ -7,7 +7,7 @@ slow planning by starting its plans later, which adds some seconds to every job'
 `journal/simulation-speed.md`.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from overfly.ground.site import SiteCore
 from overfly.ground.workers import workers_wanted
@@ -62,6 +62,9 @@ class SimulatedPlanners:
 
     def apply(self, change: Sequence[Reservations]) -> None:
         self._replicas.change(Change(self._machine.name, change))
+
+    def stand_by(self, versions: Sequence[FleetVersion], held: Iterable[Reservations]) -> None:
+        """Simulated replicas are filled in no time."""
 
     def follow(self, versions: Sequence[FleetVersion]) -> None:
         self._replicas.change(Change(self._machine.name, (), versions))

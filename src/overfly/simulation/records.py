@@ -13,7 +13,7 @@ from typing import TypeVar
 
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
-from overfly.model.ports import Entry, Prefixes, first_page
+from overfly.model.ports import Entry, Prefixes, Reads, first_page
 from overfly.simulation.machine import Machine
 from overfly.simulation.noise import Randomness
 from overfly.simulation.terrestrial import Terrestrial
@@ -106,11 +106,10 @@ class SiteRecords:
         return self._call(partial(self._cluster.get_many, keys))
 
     def get_applied(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
-        if not self._cluster.answers(self._machine.name):
-            return self.get_many(keys)
-        future: Future[list[Entry | None]] = Future()
-        self._machine.at(self._machine.now(), partial(future.resolve, self._cluster.get_many(keys)))
-        return future
+        return self._look(partial(self._cluster.get_many, keys))
+
+    def applied_revisions(self, prefix: str) -> Future[dict[str, int]]:
+        return self._look(lambda: {entry.key: entry.revision for entry in self._cluster.changed(prefix, 0)})
 
     def changed(self, prefix: Prefixes, since: int) -> Future[list[Entry]]:
         return self._call(partial(self._cluster.changed, prefix, since))
@@ -118,10 +117,21 @@ class SiteRecords:
     def scan(self, prefix: str, after: str = "", limit: int = 500) -> Future[list[Entry]]:
         return self._call(partial(self._cluster.scan, prefix, after, limit))
 
+    def as_of(self, revision: int) -> Reads:
+        """These are never stale here, and take as long as any."""
+        return self
+
     def commit(
         self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Sequence[str] = ()
     ) -> Future[int | None]:
         return self._call(partial(self._cluster.commit, expect, put, delete))
+
+    def _look(self, read: Callable[[], T]) -> Future[T]:
+        if not self._cluster.answers(self._machine.name):
+            return self._call(read)
+        future: Future[T] = Future()
+        self._machine.at(self._machine.now(), partial(future.resolve, read()))
+        return future
 
     def _call(self, operation: Callable[[], T]) -> Future[T]:
         machine = self._machine

@@ -3,13 +3,16 @@
 import asyncio
 from collections.abc import AsyncIterator
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import pytest
 
+from overfly.aio.bridge import awaited
 from overfly.model.errors import Unavailable
 from overfly.runtime.etcd import replica as module
 from overfly.runtime.etcd.client import Client
+from overfly.runtime.etcd.records import EtcdRecords
 from overfly.runtime.etcd.replica import Replica
 from overfly.runtime.etcd.state import Snapshot, State, encode_commit
 
@@ -63,6 +66,23 @@ def play(scenario: Any) -> None:
 @pytest.fixture(autouse=True)
 def _patient(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(module, "STUCK_WALL_S", 60)
+
+
+def test_a_read_as_of_a_revision_passes_a_barrier_only_while_the_replica_lacks_that() -> None:
+    async def scenario() -> None:
+        log: Any = Log()
+        member: Any = SimpleNamespace(replica=Replica(log, log, State(Snapshot())))
+        following, reads = asyncio.create_task(member.replica.follow()), EtcdRecords(member).as_of(2)
+        early = asyncio.ensure_future(awaited(reads.get("job")))
+        (await log.barriers.get()).set_result(2)
+        await log.append(encode_commit({}, {"job": b""}, ()), 0)
+        assert await early == await awaited(reads.get("job")) is not None
+        assert (
+            await awaited(EtcdRecords(member).applied_revisions("j")) == {"job": 2} and log.barriers.empty()
+        )
+        following.cancel()
+
+    asyncio.run(asyncio.wait_for(scenario(), 60))
 
 
 def test_a_crowd_shares_one_barrier_and_sees_every_commit_before_it() -> None:

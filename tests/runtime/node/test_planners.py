@@ -21,6 +21,7 @@ from overfly.model.jobs.job import Job
 from overfly.model.jobs.plan import Movable, Plan, PlanRequest, Progress, Proposal, Reservations
 from overfly.model.jobs.refusals import InternalError, Obstacle, Refusal
 from overfly.runtime.node import planners
+from overfly.runtime.node.planner_messages import Apply, Reset
 from overfly.runtime.node.planners import PlannerPool, start_fork_server
 
 PROGRESS = Progress(Plan("k", 1, (), (), {}, (), 0, Reservations("k")), frozenset(), frozenset(), (), ())
@@ -108,6 +109,22 @@ def test_every_worker_and_every_replacement_holds_what_is_booked() -> None:
         assert await replicas() == {saying("a b")}
 
     with_pool(3, scenario)
+
+
+def test_workers_that_have_stood_by_serve_a_new_leader_and_no_site_disturbs_a_borrower() -> None:
+    async def scenario(pool: PlannerPool) -> None:
+        pool.stand_by((), [Reservations(job, job.encode()) for job in "abc"])
+        pool.reset()
+        pool.apply([Reservations("a", b"a"), Reservations("b", b"new")])
+        assert (await awaited(pool.plan(request("k")))).answer == saying("a new")
+        assert pool.update(borrower := object(), Reset())
+        pool.stand_by((), ())
+        assert pool.update(borrower, Apply(()))
+        pool.note_gone(borrower)
+        pool.stand_by((), ())
+        assert not pool.update(borrower, Apply(()))
+
+    with_pool(1, scenario)
 
 
 def test_a_bad_sector_in_a_contact_table_does_not_kill_every_later_worker() -> None:

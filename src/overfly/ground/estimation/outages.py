@@ -19,7 +19,7 @@ from overfly.model import codec
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.jobs.plan import CommandRoute, Plan, Route
 from overfly.model.operations.outage import PlannedOutage
-from overfly.model.ports import Records
+from overfly.model.ports import Reads
 
 OUTAGE = "outage/"
 MARGIN_S = 120
@@ -40,7 +40,7 @@ def key_of(outage: PlannedOutage) -> str:
     return f"{OUTAGE}{outage.node}/{outage.from_s + 0.0!r}"
 
 
-async def read_outages(records: Records) -> list[PlannedOutage]:
+async def read_outages(records: Reads) -> list[PlannedOutage]:
     return [codec.decode(entry.value, PlannedOutage) async for entry in read_all(records, OUTAGE)]
 
 

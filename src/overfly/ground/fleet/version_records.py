@@ -15,7 +15,7 @@ from overfly.model.fleets.almanac import Almanac, FleetVersion, basis_of
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.fleets.kept_orbits import kept_orbits, orbit_digests
 from overfly.model.fleets.roster import RosterChange
-from overfly.model.ports import Records
+from overfly.model.ports import Reads, Records
 
 _VERSIONS_PER_READ = 10
 _KEY = re.compile(rf"({VERSION}[0-9a-f]+)(/\d{{8}}|\.planned|\.first|\.filed)")
@@ -27,7 +27,7 @@ async def read_outlook(records: Records, fleet: Fleet) -> FleetUpdates:
     return outlook_in({one.key: one.value for one in entries}, fleet)
 
 
-async def read_fleet_records(records: Records) -> dict[str, bytes]:
+async def read_fleet_records(records: Reads) -> dict[str, bytes]:
     """Return the record of the fleet file, and all that lies under any stem."""
     entries = [one async for one in read_all(records, VERSION, _VERSIONS_PER_READ)]
     return {one.key: one.value for one in entries if one.key == LAST_FILE or _KEY.fullmatch(one.key)}

@@ -34,7 +34,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.identity import Era, JobId
 from overfly.model.jobs.history import JobHistory
 from overfly.model.jobs.job import JobRecord
-from overfly.model.ports import Entry, SiteHost
+from overfly.model.ports import Entry, Reads, SiteHost
 
 MAX_PER_READ = 500
 
@@ -47,8 +47,9 @@ class Expired(NamedTuple):
 
 
 class Registry:
-    def __init__(self, host: SiteHost, archive: Archive) -> None:
-        self._host = host
+    def __init__(self, host: SiteHost, archive: Archive, reads: Reads | None = None) -> None:
+        """With `reads` that may be stale, it serves only a new leader's recovery."""
+        self._host, self._reads = host, reads or host.records
         self.archive = archive
 
     @property
@@ -74,7 +75,7 @@ class Registry:
         found: list[JobRecord | None] = []
         parts = [keys[first : first + MAX_PER_READ] for first in range(0, len(keys), MAX_PER_READ)]
         names = ([kind + key for key in some for kind in (TOMBSTONE, JOB)] for some in parts)
-        reads = [self._host.records.get_many([HEAD, *some]) for some in names]
+        reads = [self._reads.get_many([HEAD, *some]) for some in names]
         for some, read in zip(parts, reads, strict=True):
             head_entry, *entries = await read
             head = schema.head_of(head_entry)
@@ -94,7 +95,7 @@ class Registry:
 
     async def records_of_plans(self, keys: Sequence[str]) -> list[JobRecord]:
         """Return the records of jobs that have plans. A job that has been archived left a copy beside its plan."""
-        copies = {it.key.removeprefix(DRAINING): it for it in await self._host.records.changed(DRAINING, 0)}
+        copies = {it.key.removeprefix(DRAINING): it for it in await self._reads.changed(DRAINING, 0)}
         records = await self.records([key for key in keys if key not in copies])
         records += (schema.decode_record(copies[key].value) for key in keys if key in copies)
         return [record for record in records if record]
@@ -120,7 +121,7 @@ class Registry:
         """
         keys, found = [record.key for record in records if record.delivery], {}
         parts = [keys[first : first + MAX_PER_READ] for first in range(0, len(keys), MAX_PER_READ)]
-        reads = [self._host.records.get_many([UNLOGGED + key for key in some]) for some in parts]
+        reads = [self._reads.get_many([UNLOGGED + key for key in some]) for some in parts]
         for some, read in zip(parts, reads, strict=True):
             for key, entry in zip(some, await read, strict=True):
                 if entry is not None:
@@ -129,7 +130,7 @@ class Registry:
 
     async def history(self, key: str) -> JobHistory | Expired | tuple[JobRecord, LiveJob] | None:
         """Return the history of a job that has ended, or the record and the plan of one that has not."""
-        head_entry, tombstone, job, live, history = await self._host.records.get_many(
+        head_entry, tombstone, job, live, history = await self._reads.get_many(
             [HEAD, TOMBSTONE + key, JOB + key, LIVE + key, HISTORY + key]
         )
         head = schema.head_of(head_entry)

@@ -49,7 +49,7 @@ from overfly.model.jobs.plan import Plan, Reservations, Task
 from overfly.model.jobs.refusals import PlanTooLarge, Refusal
 from overfly.model.messaging.messages import CloudLimit, Loan, Run, StepError
 from overfly.model.operations.pause import Pause
-from overfly.model.ports import PAGE_BYTES, Entry, Records
+from overfly.model.ports import PAGE_BYTES, Entry, Reads
 
 LEADER = "leader"
 JOB = "job/"
@@ -288,7 +288,7 @@ def unpack(history: bytes) -> JobHistory:
     return codec.decode_bare(zlib.decompress(history), JobHistory)
 
 
-async def read_all(records: Records, prefix: str, per_page: int = 100) -> AsyncIterator[Entry]:
+async def read_all(records: Reads, prefix: str, per_page: int = 100) -> AsyncIterator[Entry]:
     """Yield every entry under the prefix, a page at a time. The next page is fetched while one is being taken."""
     coming: Future[list[Entry]] | None = records.scan(prefix, "", per_page)
     while coming:

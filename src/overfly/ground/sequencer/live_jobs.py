@@ -73,6 +73,7 @@ class LiveJobs:
         vacating: Vacating,
         confirmations: Confirmations,
         uplinks: Uplinks,
+        usage: Usage,
     ) -> None:
         self._host, self._state, self._shards, self._writer = host, state, shards, writer
         self._committer, self._confirmations, self._uplinks = committer, confirmations, uplinks
@@ -82,7 +83,7 @@ class LiveJobs:
         self.on_new_plan: Callable[[str], None] = lambda _: None
         """This is told of each job whose new plan has been saved."""
         self.sources = Sources(host, state, shards, registry, writer, committer, self.saved)
-        self.usage = Usage(state.fleet, committer.ledger)
+        self.usage = usage
         self._unfollowed = Unfollowed(host, state, writer, committer, vacating, passes, self.sources)
         self._errors: Counter[str] = Counter()
         self._waiting: dict[str, tuple[said.Save, Future[None]]] = {}

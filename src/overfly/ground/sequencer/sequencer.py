@@ -12,6 +12,7 @@ from overfly.ground.estimation.outages import read_outages
 from overfly.ground.network import messages as msg
 from overfly.ground.network.tickets import Decisions, Ticket
 from overfly.ground.records.archive import giving_up
+from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import (
     BACKED_UP,
     FLIGHT,
@@ -83,8 +84,7 @@ from overfly.resources.flight import FlightMemory
 JOBS_PER_READ = 250
 """How many live jobs a new leader loads in one read of the records.
 
-That is about 2 MB, which must arrive within the store's time limit. Smaller reads would be slower, since each takes two
-round trips.
+That is about 2 MB, which must arrive within the store's time limit.
 """
 FLIGHT_GAP_S = 120
 """The records hear of the batteries this often, even if no job ends."""
@@ -94,9 +94,14 @@ SequencerCall = msg.DryRun | msg.AskBudgets | msg.GiveUpArchive | msg.OperatorMe
 
 
 class Sequencer:
-    def __init__(self, site: SiteParts, term: int) -> None:
-        host, fleet, contacts, router, membership, registry, tell, calls, _ = site
+    def __init__(self, site: SiteParts, term: int, round_trip_wall_s: float) -> None:
+        """`round_trip_wall_s` is how long the commit took that won the term."""
+        self._round_trip_wall_s = round_trip_wall_s
+        host, fleet, contacts, router, membership, registry, tell, calls, *_ = site
         self._host, self._registry = host, registry
+        self._inherited = host.records.as_of(term)
+        """The records with all that earlier terms wrote. The site that has won has those without a round trip."""
+        self._followed = followed = site.follower.hand_over()
         self.shards = shards = Shards(host, term, shards_wanted(fleet))
         self._membership = membership
         self.state = state = FleetKeeper(host, fleet, contacts, membership, shards)
@@ -105,7 +110,9 @@ class Sequencer:
         self.writer = writer = FencedWriter(host.records, term, lambda: won_s <= membership.stepped_s())
         self.incidents = incidents = IncidentLog(host, state)
         self.learning = Learning(host, state, writer)
-        self.committer = committer = Committer(fleet, contacts, host.planners, self.term, host.now)
+        self.committer = committer = Committer(
+            fleet, contacts, host.planners, self.term, host.now, followed.ledger
+        )
         writer.battery_records = self._flight_entry
         self.planners = planners = PlannerQueue(host, state, shards, committer)
         signer = Signer(host, on_ground=True)
@@ -127,6 +134,7 @@ class Sequencer:
             vacating,
             confirmations,
             uplinks,
+            followed.usage,
         )
         self._overstays = Overstays(state, shards, committer.ledger, jobs.saved)
         self._exchanges = exchanges = Exchanges(host, state, planners, jobs)
@@ -139,7 +147,7 @@ class Sequencer:
         self._quotes = Quotes(host, state, writer, committer, jobs, plans, limits, queue)
         fence = OrderFence(state, writer)
         self._outlet = Outlet(host, shards, fence)
-        seats = Seats(state, shards, host.records, writer)
+        seats = Seats(state, shards, self._inherited, writer)
         self.succession = Succession(host, state, shards, seats, jobs, submissions.open)
         self._hearings = Hearings(state, writer)
         self._read_telemetry = ReadTelemetry(host, self.term, writer)
@@ -200,38 +208,26 @@ class Sequencer:
         `Unavailable`. The election relies on that.
         An exception about one job costs that job alone: see `unfollowed.py`.
         """
-        await self._versions.recover()
+        reads, registry = self._inherited, Registry(self._host, self._registry.archive, self._inherited)
+        await self._versions.recover(reads)
         await self.succession.start(previous_term)
-        lives: dict[str, LiveJob | None] = {}
-        errors: dict[str, Bug] = {}
-        async for entry in read_all(self._host.records, LIVE, JOBS_PER_READ):
-            lives[key := entry.key.removeprefix(LIVE)] = None
-            try:
-                live = lives[key] = decode_live(entry.value)
-                self._check_fleet(live.plan)
-                self.committer.adopt([live.plan])
-            except Unavailable:
-                raise
-            except Exception as error:
-                errors[key] = Bug.of(error)
-            if len(lives) % JOBS_PER_TURN == 0:
-                await next_turn(self._host)
-        await self._vacating.recover(self.jobs.log_bug)
-        records = await self._read_records(list(lives))
-        unlogged = await self._registry.unlogged(records)
-        for outage in await read_outages(self._host.records):
+        lives, errors = await self._recover_plans()
+        await self._vacating.recover(reads, self.jobs.log_bug)
+        records = await self._read_records(registry, list(lives))
+        unlogged = await registry.unlogged(records)
+        for outage in await read_outages(reads):
             self.state.publish(OutageAdded(outage))
-        learned, pause, backed_up, hearings, needs, *counts = await self._host.records.get_many(
+        learned, pause, backed_up, hearings, needs, *counts = await reads.get_many(
             [LEARNED, PAUSE, BACKED_UP, HEARINGS, NEEDS, *map(count_key, TOPICS)]
         )
         self.learning.recover(learned)
         self._admin.recover(pause, backed_up)
         self._hearings.recover(hearings)
         self.writer.continue_trail(counts)
-        await self._read_telemetry.recover()
-        await self._link_canceller.recover()
-        await self._denying.recover()
-        await self._forecasts.recover()
+        await self._read_telemetry.recover(reads)
+        await self._link_canceller.recover(reads)
+        await self._denying.recover(reads)
+        await self._forecasts.recover(reads)
         await self._recover_flight()
         for record in records:
             if (known := lives[record.key]) is None or record.key in errors:
@@ -240,8 +236,8 @@ class Sequencer:
                 self.jobs.inherit(record, known, is_logged=record.ended and record.key not in unlogged)
             if len(self.jobs.saved) % JOBS_PER_TURN == 0:
                 await next_turn(self._host)
-        await self.jobs.sources.recover(needs)
-        await self.succession.gather()
+        await self.jobs.sources.recover(reads, needs)
+        await self.succession.gather(self._round_trip_wall_s)
         self.term.begin(self._host.now())
         self.passes.begin()
         self._versions.begin()
@@ -255,16 +251,37 @@ class Sequencer:
         self.term.keep(self._link_canceller.watch)
         self.term.keep(self._keep_flight_recent)
 
-    async def _read_records(self, keys: list[str]) -> list[JobRecord]:
+    async def _recover_plans(self) -> tuple[dict[str, LiveJob | None], dict[str, Bug]]:
+        """Make the ledger hold just the plans in the records. Return the live jobs, and the bugs that some have met."""
+        lives, errors, followed = dict[str, LiveJob | None](), dict[str, Bug](), self._followed
+        async for entry in read_all(self._inherited, LIVE, JOBS_PER_READ):
+            live = lives[key := entry.key.removeprefix(LIVE)] = followed.take(entry)
+            try:
+                if live is None:
+                    live = lives[key] = decode_live(entry.value)
+                    self._check_fleet(live.plan)
+                self.committer.adopt([live.plan])
+            except Unavailable:
+                raise
+            except Exception as error:
+                errors[key] = Bug.of(error)
+                followed.usage.forget(key)
+            if len(lives) % JOBS_PER_TURN == 0:
+                await next_turn(self._host)
+        followed.drop(list(followed.jobs))
+        return lives, errors
+
+    async def _read_records(self, registry: Registry, keys: list[str]) -> list[JobRecord]:
         """Return the records of these live jobs. One that cannot be read is left as it is, since it may have ended."""
         try:
-            records = await self._registry.records_of_plans(keys)
+            records = await registry.records_of_plans(keys)
             assert len(records) == len(keys), "a job's two records are written together"
         except Unavailable:
             raise
         except Exception as error:
             if (half := len(keys) // 2) > 0:
-                return await self._read_records(keys[:half]) + await self._read_records(keys[half:])
+                first = await self._read_records(registry, keys[:half])
+                return first + await self._read_records(registry, keys[half:])
             self.jobs.log_bug(keys[0], Bug.of(error))
             return []
         return records
@@ -274,7 +291,7 @@ class Sequencer:
         flight = self.committer.flight
         if not flight.limits.memory_s:
             return
-        entry = await self._host.records.get(FLIGHT)
+        entry = await self._inherited.get(FLIGHT)
         boot_s = min(self.state.membership.live_product_sites().values(), default=0)
         flight.recall(codec.decode(entry.value, FlightMemory) if entry else None, boot_s)
 
@@ -293,10 +310,7 @@ class Sequencer:
 
     def _check_fleet(self, plan: Plan) -> None:
         """Raise `Unavailable` if `plan` relies on something that the fleet no longer has. No site can then lead."""
-        if (
-            not self.committer.ledger.knows(plan.reservations)
-            or not self.state.fleet.index.keys() >= plan.nodes()
-        ):
+        if not self._followed.knows(plan):
             reason = (
                 f"the fleet has changed while the job {plan.job} was under way; start all hosts with their earlier "
                 "bundles, and let the jobs end first"

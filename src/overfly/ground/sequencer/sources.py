@@ -30,7 +30,7 @@ from overfly.model.jobs.job import PRODUCT, Job, JobRecord, Step
 from overfly.model.jobs.job_format import check_outline, check_outputs, kinds_of, rectified_tile
 from overfly.model.jobs.refusals import BadInput, Refusal
 from overfly.model.jobs.sources import Source, SourcesChanged
-from overfly.model.ports import Entry, SiteHost, sleep
+from overfly.model.ports import Entry, Reads, SiteHost, sleep
 from overfly.model.timeouts import BEAT_WALL_S, REST_WALL_S
 
 _FAILED_INPUT = "its input "
@@ -223,13 +223,13 @@ class Sources:
 
     # A new term
 
-    async def recover(self, needs: Entry | None) -> None:
+    async def recover(self, records: Reads, needs: Entry | None) -> None:
         """Hold the sources of the inherited jobs, and no others. `needs` is None if no job has ever had any."""
         for job in filter(None, map(self._under_way, self._saved)):
             self._add(job.live.job)
         if needs is None and not self._held:
             return
-        written = {entry.key async for entry in read_all(self._host.records, NEEDED, 1000)}
+        written = {entry.key async for entry in read_all(records, NEEDED, 1000)}
         if missing := [key for key in self._held if NEEDED + key not in written]:
             await self._writer.write_in_order(_keys_for(missing), ())
         for key in sorted(key for key in written if key.removeprefix(NEEDED) not in self._held):

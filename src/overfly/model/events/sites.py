@@ -16,6 +16,13 @@ class Elected(Event):
     jobs: int
 
 
+class FollowingFailed(Event):
+    """A bug has kept this site from following the leader's ledger for a while. It would be slower to take over."""
+
+    level = "warning"
+    detail: str
+
+
 class ShardEvent(Event):
     shard: int
     epoch: int

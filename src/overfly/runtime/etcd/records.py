@@ -7,13 +7,14 @@ on for as long as this site keeps its quorum, until it is stuck.
 """
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import TypeVar
 
 from overfly.aio.duties import start_duty
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
-from overfly.model.ports import Entry, Prefixes
+from overfly.model.ports import Entry, Prefixes, Reads
 from overfly.model.timeouts import POLL_WALL_S, RECORDS_WALL_S, SAMPLE_WALL_S, STUCK_WALL_S
 from overfly.runtime.etcd.client import Leaderless
 from overfly.runtime.etcd.member import Member
@@ -24,8 +25,12 @@ T = TypeVar("T")
 
 
 class EtcdRecords:
-    def __init__(self, member: Member) -> None:
-        self._member = member
+    def __init__(self, member: Member, enough: float = math.inf) -> None:
+        """A read needs no barrier if the replica has got as far as the revision `enough`."""
+        self._member, self._enough = member, enough
+
+    def as_of(self, revision: int) -> Reads:
+        return EtcdRecords(self._member, revision)
 
     def get(self, key: str) -> Future[Entry | None]:
         return self._read(lambda state: state.get(key))
@@ -38,10 +43,11 @@ class EtcdRecords:
         return self._read(lambda state: [state.get(key) for key in keys])
 
     def get_applied(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
-        async def read(replica: Replica, _: float) -> list[Entry | None]:
-            return [replica.state.get(key) for key in keys]
+        return self.as_of(0).get_many(keys)
 
-        return self._start(read, retry_on=Unavailable)
+    def applied_revisions(self, prefix: str) -> Future[dict[str, int]]:
+        own = EtcdRecords(self._member, 0)
+        return own._read(lambda state: {entry.key: entry.revision for entry in state.changed(prefix, 0)})
 
     def changed(self, prefix: Prefixes, since: int) -> Future[list[Entry]]:
         return self._read(lambda state: state.changed(prefix, since))
@@ -57,7 +63,8 @@ class EtcdRecords:
 
     def _read(self, look: Callable[[State], T]) -> Future[T]:
         async def read(replica: Replica, timeout_s: float) -> T:
-            return look(await replica.current(timeout_s))
+            has_enough = replica.state.progress.revision >= self._enough
+            return look(replica.state if has_enough else await replica.current(timeout_s))
 
         return self._start(read, retry_on=Unavailable)
 

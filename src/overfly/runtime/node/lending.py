@@ -129,8 +129,11 @@ class Lender:
             with contextlib.suppress(OSError):
                 streams = await self._call(site)
                 channel = Channel[Update | Solve | AskOffer](streams, Update | Solve | AskOffer)
-                with contextlib.closing(channel):
+                try:
                     await self._serve(site, channel)
+                finally:
+                    channel.close()
+                    self._pool.note_gone(channel)
             await asyncio.sleep(ROUND_WALL_S)
 
     async def _serve(self, site: str, channel: Channel[Update | Solve | AskOffer]) -> None:

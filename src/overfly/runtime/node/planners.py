@@ -8,6 +8,7 @@
 - While every worker is held by a slow request, a spare one is started for those that wait.
 - A new job on which the planner raises an exception, or that takes too long, is refused. Reporting a temporary error
   instead would make its client retry for ever.
+- The replicas outlast a leader, and the next sends only the differences: see `replica_contents.py`.
 - A pool may borrow other hosts' workers, or lend its own: see `lending.py`.
 """
 
@@ -19,7 +20,7 @@ import os
 import signal
 import socket
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -56,6 +57,7 @@ from overfly.runtime.node.planner_messages import (
     Unsolved,
     Update,
 )
+from overfly.runtime.node.replica_contents import ReplicaContents
 from overfly.security.trust import is_planning_host
 
 HUNG_REPAIR_WALL_S = 10 * HUNG_WALL_S
@@ -169,15 +171,20 @@ class _Replica:
         self.channel = channel
         self._unsent: list[bytes] = []
 
-    def send(self, command: bytes, *, flush: bool = False) -> None:
+    def send(self, command: bytes) -> None:
         self._unsent.append(command)
-        if flush or len(self._unsent) >= _BATCH:
+        if len(self._unsent) >= _BATCH:
+            self.flush()
+
+    def flush(self) -> None:
+        if self._unsent:
             self.channel.send_encoded(*self._unsent)
             self._unsent.clear()
 
     def say(self, message: Message) -> None:
         """Send a message at once, after the changes that were buffered."""
-        self.send(codec.encode(message), flush=True)
+        self._unsent.append(codec.encode(message))
+        self.flush()
 
 
 class Loan(_Replica):
@@ -222,13 +229,11 @@ class PlannerPool:
         self.own_workers = 0
         self.loans: list[Loan] = []
         self._user: object = self
-        """Whose ledger the replicas follow: this site's, or that of whoever has borrowed the workers."""
+        """Whose ledger the replicas follow: this site's, that of whoever has borrowed the workers, or nobody's."""
         self._fork_server = fork_server
         self._log = log
         self._on_crash = on_crash
-        self._held: dict[str, Reservations] = {}
-        self._versions: Sequence[FleetVersion] = ()
-        self._forecast = Foresee(None)
+        self._contents = ReplicaContents()
         self._workers: list[_Worker] = []
         self._spares: list[_Worker] = []
         self._starting = 0
@@ -300,25 +305,31 @@ class PlannerPool:
     def update(self, user: object, update: Update) -> bool:
         """Change every replica, and return True, if `user` was the last to reset them."""
         if isinstance(update, Reset):
-            self._user, self._held, self._versions, self._forecast = user, {}, (), Foresee(None)
-            unserved, self._queue = self._queue, []
+            self._user, unserved, self._queue = user, self._queue, []
             for task in unserved:
                 task.answer(Unsolved(task.asked.serial, _LENT))
         elif user is not self._user:
             return False
-        elif isinstance(update, Foresee):
-            self._forecast = update
-        elif isinstance(update, Follow):
-            self._versions = update.versions
-        else:
-            for new in update.change:
-                self._held[new.owner] = new
-                if not new.packed:
-                    del self._held[new.owner]
-        encoded = codec.encode(update)
-        for replica in (*self._workers, *self.loans):
-            replica.send(encoded)
+        self._send(self._contents.take(update))
         return True
+
+    def _send(self, updates: list[Update]) -> None:
+        for encoded in map(codec.encode, updates):
+            for replica in (*self._workers, *self.loans):
+                replica.send(encoded)
+
+    def stand_by(self, versions: Sequence[FleetVersion], held: Iterable[Reservations]) -> None:
+        if self._user in (self, None) and not self.loans:
+            for update in (Reset(), Follow(versions), Apply(list(held))):
+                self.update(None, update)
+            self._send(self._contents.settle())
+            for worker in self._workers:
+                worker.flush()
+
+    def note_gone(self, user: object) -> None:
+        """Note that a borrower has left. The replicas keep its ledger, which is nearly that of the next."""
+        if user is self._user:
+            self._user = None
 
     def solve(self, user: object, asked: Solve, answer: Callable[[Outcome], None]) -> bool:
         """Queue a request, and return True, if `user` was the last to reset the replicas."""
@@ -327,6 +338,7 @@ class PlannerPool:
             answer(outcome if user is self._user else Unsolved(asked.serial, _LENT))
 
         if is_theirs := user is self._user:
+            self._send(self._contents.settle())
             heapq.heappush(self._queue, _Task(asked.rank, next(self._order), asked, answer_if_still_theirs))
             self._dispatch()
         return is_theirs
@@ -461,8 +473,7 @@ class PlannerPool:
                 return worker.dismiss()
 
     def _fill(self, replica: _Replica) -> None:
-        changes = (Apply([reservations]) for reservations in self._held.values())
-        for update in (Reset(), Follow(self._versions), self._forecast, *changes):
+        for update in self._contents.whole():
             replica.send(codec.encode(update))
 
     async def _serve(self, worker: _Worker) -> bool:

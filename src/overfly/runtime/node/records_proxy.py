@@ -18,7 +18,7 @@ from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.events.event import Event, Log, PassedOn
 from overfly.model.future import Future
-from overfly.model.ports import Entry, Prefixes, Records
+from overfly.model.ports import Entry, Prefixes, Reads, Records
 from overfly.model.timeouts import RECORDS_WALL_S, SILENT_WALL_S
 
 TIMEOUT_WALL_S = RECORDS_WALL_S + SILENT_WALL_S
@@ -33,6 +33,7 @@ _SIGNATURES: dict[str, tuple[Any, Any]] = {
     "get": (tuple[str], Entry | None),
     "get_many": (tuple[list[str]], list[Entry | None]),
     "get_applied": (tuple[list[str]], list[Entry | None]),
+    "applied_revisions": (tuple[str], dict[str, int]),
     "changed": (tuple[Prefixes, int], list[Entry]),
     "scan": (tuple[str, str, int], list[Entry]),
     "commit": (tuple[dict[str, int], dict[str, bytes], list[str]], int | None),
@@ -44,6 +45,7 @@ class _Call(Message, frozen=True):
     id: int
     method: str
     arguments: Raw
+    as_of: int | None = None
 
 
 class _Reply(Message, frozen=True):
@@ -63,7 +65,24 @@ class _Event(Message, frozen=True):
     fields: dict[str, Any]
 
 
-class RecordsProxy:
+class _Reads:
+    def __init__(self, call: Callable[..., Future[Any]]) -> None:
+        self._call = call
+
+    def get(self, key: str) -> Future[Entry | None]:
+        return self._call("get", key)
+
+    def get_many(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
+        return self._call("get_many", keys)
+
+    def changed(self, prefix: Prefixes, since: int) -> Future[list[Entry]]:
+        return self._call("changed", prefix, since)
+
+    def scan(self, prefix: str, after: str = "", limit: int = 500) -> Future[list[Entry]]:
+        return self._call("scan", prefix, after, limit)
+
+
+class RecordsProxy(_Reads):
     """Implements the `Records` port in a site's main process, by forwarding each call to the site's API process."""
 
     def __init__(
@@ -72,6 +91,7 @@ class RecordsProxy:
         on_mark: Callable[[bytes], None] = lambda _: None,
         before_commit: Callable[[], None] = lambda: None,
     ) -> None:
+        super().__init__(partial(self._forward, None))
         self._on_mark, self._before_commit = on_mark, before_commit
         self._channel = Channel[_Reply | _Working | _Event](streams, _Reply | _Working | _Event)
         self._ids = itertools.count()
@@ -89,20 +109,14 @@ class RecordsProxy:
                 self._look(message.id, _LOOKS)
         raise EOFError("the site has lost its API process")
 
-    def get(self, key: str) -> Future[Entry | None]:
-        return self._call("get", key)
-
-    def get_many(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
-        return self._call("get_many", keys)
-
     def get_applied(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
         return self._call("get_applied", keys)
 
-    def changed(self, prefix: Prefixes, since: int) -> Future[list[Entry]]:
-        return self._call("changed", prefix, since)
+    def applied_revisions(self, prefix: str) -> Future[dict[str, int]]:
+        return self._call("applied_revisions", prefix)
 
-    def scan(self, prefix: str, after: str = "", limit: int = 500) -> Future[list[Entry]]:
-        return self._call("scan", prefix, after, limit)
+    def as_of(self, revision: int) -> Reads:
+        return _Reads(partial(self._forward, revision))
 
     def commit(
         self, expect: Mapping[str, int], put: Mapping[str, bytes], delete: Sequence[str] = ()
@@ -110,8 +124,8 @@ class RecordsProxy:
         self._before_commit()
         return self._call("commit", dict(expect), dict(put), delete)
 
-    def _call(self, method: str, *arguments: object) -> Future[Any]:
-        call = _Call(next(self._ids), method, Raw(codec.encode(arguments)))
+    def _forward(self, as_of: int | None, method: str, *arguments: object) -> Future[Any]:
+        call = _Call(next(self._ids), method, Raw(codec.encode(arguments)), as_of)
         outcome: Future[Any] = Future()
         self._pending[call.id] = method, outcome, self._time_out(call.id)
         self._channel.send(call)
@@ -148,7 +162,9 @@ class RecordsServer:
         """Run each forwarded call on `records`, and send back its result. Raises EOFError when the connection ends."""
         while call := await self._channel.receive():
             arguments = codec.decode(call.arguments, _SIGNATURES[call.method][0])
-            outcome = getattr(records, call.method)(*arguments)
+            outcome = getattr(records if call.as_of is None else records.as_of(call.as_of), call.method)(
+                *arguments
+            )
             outcome.when_done(
                 partial(self._reply, call.id, outcome, mark if call.method == "commit" else bytes)
             )

@@ -46,6 +46,7 @@ class _Capture(NamedTuple):
 
 class _Reserved(NamedTuple):
     owner: str
+    plan: Plan
     seconds: _Seconds
     captures: list[_Capture]
     product_bytes: int
@@ -102,12 +103,19 @@ class Usage:
         An inherited job counts against its quota at once. Its reservations wait for `tally`, since summing them would
         take a third of a new leader's time.
         """
-        self.forget(job.key)
-        self._untallied[job.key] = record.owner, plan
+        foreseen = self._reserved.get(job.key)
+        if not (foreseen and foreseen.plan is plan and foreseen.owner == record.owner):
+            self.forget(job.key)
+            self._untallied[job.key] = record.owner, plan
         if not record.ended:
             self.count(record.owner, job)
         if not is_inherited:
             self.tally(job.key)
+
+    def foresee(self, owner: str, plan: Plan) -> None:
+        """Sum up a new plan's reservations ahead of `follow`, as a site does that may come to lead."""
+        self._untallied[plan.job] = owner, plan
+        self.tally(plan.job)
 
     def untallied(self) -> list[str]:
         """Return the keys of the plans that wait for `tally`."""
@@ -190,6 +198,7 @@ class Usage:
                     start_s = until_s
         return _Reserved(
             owner,
+            plan,
             seconds,
             captures,
             product_bytes(self._fleet.settings, plan.tasks[-1].size_mb, plan.tasks[-1].op),
@@ -220,8 +229,7 @@ class SupposedUsage(Usage):
 
     def suppose(self, owner: str, job: Job, plan: Plan) -> None:
         self.count(owner, job)
-        self._untallied[job.key] = owner, plan
-        self.tally(job.key)
+        self.foresee(owner, plan)
 
     def take_back(self, key: str) -> None:
         self.forget(key)

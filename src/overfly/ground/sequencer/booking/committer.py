@@ -41,9 +41,16 @@ class _Unpacked(NamedTuple):
 
 class Committer:
     def __init__(
-        self, fleet: Fleet, contacts: ContactPlan, replicas: Planners, term: Term, now: Callable[[], float]
+        self,
+        fleet: Fleet,
+        contacts: ContactPlan,
+        replicas: Planners,
+        term: Term,
+        now: Callable[[], float],
+        followed: Ledger | None = None,
     ) -> None:
-        self.ledger = Ledger(fleet)
+        """Each job that is in a `followed` ledger must be adopted or released before any plan is made."""
+        self.ledger = followed or Ledger(fleet)
         self.flight = FlightLog(fleet, contacts, self.ledger, now)
         self._replicas, self._term, self._satellites = replicas, term, len(fleet.satellites)
         self._now = now
@@ -172,7 +179,8 @@ class Committer:
         self._apply(remaining)
 
     def _apply(self, change: Sequence[Reservations]) -> None:
-        self.flight.before(change)
-        self.ledger.apply(change)
+        if news := [new for new in change if self.ledger.held.get(new.owner) is not new]:
+            self.flight.before(news)
+            self.ledger.apply(news)
         if self._term.is_open:  # Otherwise the replicas belong to the next term.
             self._replicas.apply(change)

@@ -44,7 +44,7 @@ from overfly.model.fleets.file_description import HOW_TO_STATE
 from overfly.model.fleets.roster import RosterChange, refuse_retired, without_leavers
 from overfly.model.jobs.job import Answer
 from overfly.model.jobs.plan import Plan
-from overfly.model.ports import SiteHost, next_turn, sleep
+from overfly.model.ports import Reads, SiteHost, next_turn, sleep
 from overfly.model.timeouts import RECORDS_WALL_S
 from overfly.orbits.doubts import ages_days, out_of_orbit
 from overfly.orbits.lru import LruCache
@@ -114,9 +114,9 @@ class Versions:
         fleet = without_leavers(fleet)
         return 86_400 * max(ages_days(fleet, now_s).values(), default=0), len(out_of_orbit(fleet, now_s))
 
-    async def recover(self) -> None:
+    async def recover(self, records: Reads) -> None:
         host, fleet = self._host, self._state.fleet
-        stored = await read_fleet_records(host.records)
+        stored = await read_fleet_records(records)
         if changed := unstated_change(stored, host.fleet_file):
             reason = (
                 f"this site's fleet file is not the one that the fleet runs on ({changed}); start it with that one, "
@@ -125,10 +125,10 @@ class Versions:
             host.log(WrongFleet([], [], reason))
             raise Unavailable(reason)
         self._start = start_on(host.upgraded_versions(stored, fleet), fleet, host.fleet_file, host.now())
-        records = self._start.records
-        self._unwritten = {key: value for key, value in records.items() if value != stored.get(key)}
-        self._ended = [key for key in stored if key not in records]
-        _, almanac, self._waiting, self._filed = outlook_in(records, fleet)
+        wanted = self._start.records
+        self._unwritten = {key: value for key, value in wanted.items() if value != stored.get(key)}
+        self._ended = [key for key in stored if key not in wanted]
+        _, almanac, self._waiting, self._filed = outlook_in(wanted, fleet)
         versions = almanac.versions
         if self._needs_new_term(almanac):
             self._state.term.resign()

@@ -20,7 +20,7 @@ from overfly.model.events import fleet as logged
 from overfly.model.events.fleet import DenialWithdrawn
 from overfly.model.jobs.job import Answer
 from overfly.model.operations.denial import MAX_DENIALS, Denial
-from overfly.model.ports import Records, SiteHost
+from overfly.model.ports import Reads, SiteHost
 from overfly.model.timeouts import BEAT_WALL_S
 
 _DENIALS = f"{VERSION}denied-passes"
@@ -31,7 +31,7 @@ _MOST_OVER = 3000
 """At most so many are kept after their end, since all share one record."""
 
 
-async def read_denials(records: Records) -> list[Denial]:
+async def read_denials(records: Reads) -> list[Denial]:
     return codec.decode(entry.value, list[Denial]) if (entry := await records.get(_DENIALS)) else []
 
 
@@ -41,11 +41,9 @@ class Denying:
     ) -> None:
         self._host, self._state, self._writer, self._passes = host, state, writer, passes
 
-    async def recover(self) -> None:
+    async def recover(self, records: Reads) -> None:
         nodes = self._state.fleet.index.keys() | {None}
-        self._follow(
-            [one for one in await read_denials(self._host.records) if {one.station, one.satellite} <= nodes]
-        )
+        self._follow([one for one in await read_denials(records) if {one.station, one.satellite} <= nodes])
 
     async def change(self, asked: Deny, also: dict[str, bytes]) -> Answer:
         """Add a denial or withdraw it, in one write with `also`. Either is safe to repeat."""

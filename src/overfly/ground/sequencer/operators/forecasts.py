@@ -16,13 +16,13 @@ from overfly.model.errors import InputError
 from overfly.model.events.fleet import ForecastGiven
 from overfly.model.jobs.job import Answer
 from overfly.model.operations.cloud_forecast import GivenForecast
-from overfly.model.ports import Records, SiteHost
+from overfly.model.ports import Reads, SiteHost
 
 _FORECAST = f"{VERSION}forecast"
 """With this prefix it is in every backup."""
 
 
-async def read_forecast(records: Records) -> GivenForecast | None:
+async def read_forecast(records: Reads) -> GivenForecast | None:
     """Return the forecast that holds. A stored one that cannot be used counts as none."""
     if entry := await records.get(_FORECAST):
         with suppress(InputError):
@@ -37,8 +37,8 @@ class Forecasts:
         self._is_new = self._is_choosing = False
         """Whether a forecast has come since the looks last began to be chosen again, and whether that goes on."""
 
-    async def recover(self) -> None:
-        if given := await read_forecast(self._host.records):
+    async def recover(self, records: Reads) -> None:
+        if given := await read_forecast(records):
             self._host.planners.foresee(given.forecast)
             self._is_new = True
 

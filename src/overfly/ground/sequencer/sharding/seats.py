@@ -14,7 +14,7 @@ from overfly.ground.records.writer import FencedWriter
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.sharding.shards import ShardLink, Shards
 from overfly.model import codec
-from overfly.model.ports import Records, Seat
+from overfly.model.ports import Reads, Seat
 from overfly.model.timeouts import HUNG_WALL_S
 
 _SEQUENCER_WEIGHT = 2.5
@@ -29,7 +29,7 @@ class _Recorded(codec.Extensible, frozen=True):
 
 
 class Seats:
-    def __init__(self, state: FleetKeeper, shards: Shards, records: Records, writer: FencedWriter) -> None:
+    def __init__(self, state: FleetKeeper, shards: Shards, records: Reads, writer: FencedWriter) -> None:
         self._state, self._shards, self._records, self._writer = state, shards, records, writer
         self._failed_s: dict[str, float] = {}
 

@@ -27,7 +27,10 @@ from overfly.ground.stream.link import in_time
 from overfly.model.events.sites import ShardLost, ShardMoved, ShardReplaced, ShardResumed, ShardStarted
 from overfly.model.future import Future
 from overfly.model.ports import ShardLoss, SiteHost, next_turn, sleep
-from overfly.model.timeouts import BEAT_WALL_S, SILENT_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, LEADER_WALL_S, SILENT_WALL_S, TICK_WALL_S
+
+_ACCOUNT_TRIPS = 10
+"""The round trips that an account may take: two new connections, the question, and TCP's slow start."""
 
 
 class Succession:
@@ -60,13 +63,14 @@ class Succession:
             if number not in heard:
                 shards.start(number, state.term, self._seats.site_for(number))
 
-    async def gather(self) -> None:
+    async def gather(self, round_trip_wall_s: float) -> None:
         """Take in the accounts, and replace the shards that are slow to give theirs.
 
         A controller believes a report only if its node has not restarted since. So the sequencer takes over the
         evidence of the shard that has heard most, which includes all that the others have.
         """
-        until_s = self._host.now() + self._state.wall(SILENT_WALL_S)
+        more_wall_s = _ACCOUNT_TRIPS * round_trip_wall_s + len(self._jobs.saved) * TICK_WALL_S
+        until_s = self._host.now() + self._state.wall(min(SILENT_WALL_S + more_wall_s, LEADER_WALL_S))
         while self._asked:
             owner, asked = self._asked.popitem()
             if account := await in_time(self._host, until_s, asked):

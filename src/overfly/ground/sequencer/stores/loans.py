@@ -28,7 +28,7 @@ from overfly.model.messaging.messages import (
     SKEW_S,
     Loan,
 )
-from overfly.model.ports import Clock, Records, sleep
+from overfly.model.ports import Clock, Reads, sleep
 from overfly.model.timeouts import POLL_WALL_S
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import STORE, parts_of
@@ -64,7 +64,7 @@ class Loans:
         self._answers_due_s: dict[str, float] = {}
         self._excess_mb: dict[str, float] = {}
 
-    async def recover(self, records: Records) -> None:
+    async def recover(self, records: Reads) -> None:
         """Reserve what earlier leaders have lent, to satellites that the fleet still has."""
         async for entry in read_all(records, LOAN, _LOANS_PER_WRITE):
             if (node := entry.key.removeprefix(LOAN)) in self._state.fleet.index:

@@ -38,7 +38,7 @@ from overfly.model.messaging.messages import (
     EndJobs,
     Telemetry,
 )
-from overfly.model.ports import SiteHost, sleep
+from overfly.model.ports import Reads, SiteHost, sleep
 from overfly.model.shares import Share, Shares
 from overfly.resources import timelines as tl
 from overfly.resources.timelines import Rows
@@ -81,14 +81,14 @@ class Vacating:
         self._stored_mb = lru_cache(_SUMS_KEPT)(self._add_up_stored_mb)
         self._loans = Loans(host, state, writer, committer, uplinks)
 
-    async def recover(self, log_bug: Callable[[str, Bug], None]) -> None:
+    async def recover(self, records: Reads, log_bug: Callable[[str, Bug], None]) -> None:
         """Reserve the storage that the records say was not yet vacated under the last leader.
 
         An entry that raises counts as empty, and so is deleted.
         """
-        await self._loans.recover(self._host.records)
-        era = head_of(await self._host.records.get(HEAD)).era
-        async for entry in read_all(self._host.records, VACATING, JOBS_PER_READ):
+        await self._loans.recover(records)
+        era = head_of(await records.get(HEAD)).era
+        async for entry in read_all(records, VACATING, JOBS_PER_READ):
             key = entry.key.removeprefix(VACATING)
             try:
                 # A node may have been retired since.

@@ -30,7 +30,7 @@ from overfly.model.fleets.contact import StandingLink
 from overfly.model.messaging.messages import (
     CancelLinks,
 )
-from overfly.model.ports import SiteHost, sleep
+from overfly.model.ports import Reads, SiteHost, sleep
 from overfly.resources.kinds import COMMAND_QUEUE, TRANSMITTER
 from overfly.resources.timelines import FULL, NEVER, first_gap, has_room
 
@@ -44,8 +44,8 @@ class LinkCanceller:
         self._host, self._state, self._writer = host, state, writer
         self._committer, self._uplinks, self._policy = committer, uplinks, state.fleet.policy.energy
 
-    async def recover(self) -> None:
-        if self._state.fleet.power and (entry := await self._host.records.get(CANCELLED)):
+    async def recover(self, records: Reads) -> None:
+        if self._state.fleet.power and (entry := await records.get(CANCELLED)):
             links, nodes = codec.decode(entry.value, list[StandingLink]), self._state.fleet.index
             known = tuple(link for link in links if link.a in nodes and link.b in nodes)
             self._state.publish(LinksCancelled(known, self._host.now()))

@@ -18,7 +18,7 @@ from overfly.ground.term import Term
 from overfly.model import codec
 from overfly.model.codec import Extensible
 from overfly.model.messaging.messages import Telemetry
-from overfly.model.ports import SiteHost
+from overfly.model.ports import Reads, SiteHost
 from overfly.model.timeouts import ROUND_WALL_S
 
 _MOST_STARTS = 64
@@ -47,9 +47,9 @@ class ReadTelemetry:
         self._written = 0
         self._will_save = False
 
-    async def recover(self) -> None:
+    async def recover(self, records: Reads) -> None:
         if self._host.signing_key:
-            entries = read_all(self._host.records, _RING)
+            entries = read_all(records, _RING)
             pages = [codec.decode(entry.value, _Page) async for entry in entries]
             for page in sorted(pages, key=lambda page: page.number):
                 self._inherited |= page.notes

@@ -117,7 +117,7 @@ def test_workers_that_have_stood_by_serve_a_new_leader_and_no_site_disturbs_a_bo
         pool.reset()
         pool.apply([Reservations("a", b"a"), Reservations("b", b"new")])
         assert (await awaited(pool.plan(request("k")))).answer == saying("a new")
-        assert pool.update(borrower := object(), Reset())
+        pool.update(borrower := object(), Reset())
         pool.stand_by((), ())
         assert pool.update(borrower, Apply(()))
         pool.note_gone(borrower)

@@ -31,6 +31,7 @@
 The leader changes them only through `writer.py`. Each key must have its family in `families.py`.
 """
 
+import hashlib
 import math
 import zlib
 from collections.abc import AsyncIterator, Iterable
@@ -243,6 +244,15 @@ class Head(Extensible, frozen=True):
 encode = codec.encode
 decode_record = codec.decoder(JobRecord)
 decode_live = codec.decoder(LiveJob)
+
+
+def saved_digest(record: JobRecord, plan: Plan) -> bytes:
+    """Return a few bytes that tell one saved state of a job from any other.
+
+    The record is decoded first, since a number that was made as an `int` is read back as a `float`.
+    """
+    encoded = encode((decode_record(encode(record)), plan.revision))
+    return hashlib.blake2b(encoded, digest_size=8).digest()
 
 
 def refusal_for_size(plan: Plan) -> Refusal | None:

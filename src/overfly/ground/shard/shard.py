@@ -18,7 +18,7 @@ from overfly.ground.jobs import events
 from overfly.ground.network import messages as msg
 from overfly.ground.network.clocks import TOLERATED_S
 from overfly.ground.network.stations import StationNews
-from overfly.ground.records.schema import encode
+from overfly.ground.records.schema import encode, saved_digest
 from overfly.ground.repeats import answer_cancel
 from overfly.ground.shard.clock import OnSequencersTime
 from overfly.ground.shard.deeds import Deeds
@@ -104,8 +104,8 @@ class Shard:
         if self._host.now() > self.term.confirmed_s + self.state.wall(PATIENCE_WALL_S):
             # The stations may not have kept all news for so long.
             self.jobs.drop(list(self.jobs.controllers))
-        jobs = (said.Followed(job.record, job.live.plan.revision) for job in self.jobs.controllers.values())
-        return said.Account(tuple(jobs), EvidenceRecalled.of(self.state))
+        jobs = {key: saved_digest(job.record, job.live.plan) for key, job in self.jobs.controllers.items()}
+        return said.Account(jobs, EvidenceRecalled.of(self.state))
 
     def _recall(self, change: EvidenceRecalled) -> None:
         """Take in a sequencer's evidence, and tell the jobs of what this shard had not heard."""

@@ -30,17 +30,14 @@ class Requests(Message, frozen=True):
     requests: tuple[PlanRequest, ...]
 
 
-class Followed(Message, frozen=True):
-    """A job as its controller last saw it saved."""
-
-    record: JobRecord
-    revision: int
-
-
 class Account(Message, frozen=True):
     """What a shard has kept from the term before: its settled jobs, and its evidence about failed nodes."""
 
-    jobs: tuple[Followed, ...]
+    jobs: dict[str, bytes]
+    """By key, the `saved_digest` of each job as its controller last saw it saved.
+
+    Whole records would take a new connection three more round trips, for which a new leader waits.
+    """
     evidence: EvidenceRecalled
 
 

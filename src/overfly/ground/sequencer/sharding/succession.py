@@ -18,6 +18,7 @@ from functools import partial
 from itertools import chain
 
 from overfly.ground.network.messages import Heartbeat
+from overfly.ground.records.schema import saved_digest
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.live_jobs import JOBS_PER_TURN, LiveJobs
 from overfly.ground.sequencer.sharding.seats import Seats
@@ -141,13 +142,13 @@ class Succession:
 
     async def _hand_over(self, owner: ShardLink, event: type[ShardStarted] | None = None) -> None:
         account = self._accounts.pop(owner, None)
-        followed = {job.record.key: job for job in account.jobs} if account else {}
+        followed = account.jobs if account else {}
         jobs = {key: job for key, job in self._jobs.saved.items() if self._shards.of(key) is owner}
         owner.has_inherited = True
         inherited = [
             job
             for key, job in jobs.items()
-            if followed.get(key) != said.Followed(job.record, job.live.plan.revision)
+            if key not in followed or followed[key] != saved_digest(job.record, job.live.plan)
         ]
         for number, job in enumerate(inherited, 1):
             owner.process.send(said.Inherited(job.record, job.live, job.is_logged))

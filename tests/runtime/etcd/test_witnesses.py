@@ -4,6 +4,7 @@ import asyncio
 import socket
 from collections.abc import Awaitable, Callable
 from pathlib import Path
+from unittest.mock import Mock
 from types import SimpleNamespace
 
 import pytest
@@ -231,3 +232,17 @@ def test_a_new_mark_sets_out_while_the_answer_to_the_last_is_on_its_way(
         station.close()
 
     asyncio.run(asyncio.wait_for(scenario(), 60))
+
+
+@pytest.mark.parametrize(("is_writer", "generations", "asks"), [(True, 1, 12), (False, 1, 4), (False, 2, 5)])
+def test_only_the_writers_site_brings_a_station_each_new_mark_at_every_beat(
+    monkeypatch: pytest.MonkeyPatch, is_writer: bool, generations: int, asks: int
+) -> None:
+    """Any other does so at every fourth, and at once for a generation that is new to it."""
+    monkeypatch.setattr("overfly.runtime.etcd.witnesses.BEAT_WALL_S", 0)
+    witnesses = Witnesses(b"key", ["s"], ["s"], Mock())
+    due = witnesses._due["s"] = Mock()
+    marks = [Mark(1 + (generations > 1 and beat > 5), beat) for beat in range(1, 13)]
+    with pytest.raises(IndexError):
+        asyncio.run(witnesses._beat(lambda: marks.pop(0), lambda: is_writer))
+    assert due.set.call_count == asks

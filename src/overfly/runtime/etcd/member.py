@@ -195,7 +195,8 @@ class Member:
         self._tasks = [asyncio.create_task(work) for work in works]
         if self._witnesses is not None:
             self._witnesses.has = self._has
-            self._tasks.append(asyncio.create_task(self._witnesses.run(self._reached)))
+            telling = self._witnesses.run(self._reached, lambda: self._if_writer() is not None)
+            self._tasks.append(asyncio.create_task(telling))
         try:
             done, _ = await asyncio.wait(self._tasks, return_when=asyncio.FIRST_COMPLETED)
             for task in done:

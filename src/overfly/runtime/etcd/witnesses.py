@@ -1,9 +1,9 @@
 """Has other nodes remember how far the job records have got, so that sites on old disks are found out.
 
-A site that serves leaves the records' latest `Mark` with each station, several times a second. It never replaces one
-that its own records lack (rule 10 in `rules.py`), so a station gives up an unread mark only for a higher one of the
-same generation. A site also leaves its mark before it tells a client that a change was made, and waits a little for a
-plain station, whose disk is not that of a site.
+The leader's site leaves the records' latest `Mark` with each station several times a second, and any other site that
+serves does so once a second. A site never replaces one that its own records lack (rule 10 in `rules.py`), so a station
+gives up an unread mark only for a higher one of the same generation. A site also leaves its mark before it tells a
+client that a change was made, and waits a little for a plain station, whose disk is not that of a site.
 
 Each telecommand takes the mark of the leader's latest commit to its satellite, and each telemetry brings back what the
 satellite has. The leader's station passes that on to the next site that asks.
@@ -267,25 +267,34 @@ class Witnesses:
         self._news.set()
         self._news.clear()
 
-    async def run(self, reached: Callable[[], Mark | None]) -> None:
+    async def run(
+        self, reached: Callable[[], Mark | None], is_writer: Callable[[], bool] = lambda: True
+    ) -> None:
         """Keep asking every station, for ever.
 
         `reached` returns how far the records have got, or None unless they serve and have all of `marks`.
         """
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._beat(reached))
+            tasks.create_task(self._beat(reached, is_writer))
             while True:
                 for station in self._due.keys() - self._asking.keys():
                     self._asking[station] = tasks.create_task(self._keep_asking(station, reached))
                 await asyncio.sleep(SILENT_WALL_S)
 
-    async def _beat(self, reached: Callable[[], Mark | None]) -> None:
-        """Have the stations asked at each beat. A plain one that has the latest mark is left out of most beats."""
+    async def _beat(self, reached: Callable[[], Mark | None], is_writer: Callable[[], bool]) -> None:
+        """Have the stations asked at each beat, unless they have the latest mark or the writer's site brings it.
+
+        Then they are left out of most beats. Only a plain station is known to have it.
+        """
+        mark = None
         for beat in count(1):
             await asyncio.sleep(BEAT_WALL_S)
-            mark = reached()
+            before, mark = mark, reached()
+            is_steady = mark is not None and before is not None and mark.generation == before.generation
+            has_news = not is_steady or is_writer()
             for station, due in self._due.items():
-                if mark is None or self._held.get(station) != mark or beat % _BEATS_WITHOUT_NEWS == 0:
+                is_told = mark is not None and self._held.get(station) == mark
+                if (has_news and not is_told) or beat % _BEATS_WITHOUT_NEWS == 0:
                     due.set()
 
     async def _keep_asking(self, station: str, reached: Callable[[], Mark | None]) -> None:

@@ -1,11 +1,14 @@
 """Measures the room on a node's real disk, and makes enough of it for a full one to start."""
 
+import math
 import shutil
+import time
 from pathlib import Path
 
 import psutil
 
 from overfly.model.ports import Room
+from overfly.model.timeouts import SILENT_WALL_S
 from overfly.runtime.etcd import scratch
 from overfly.runtime.etcd.copies import RECORDS_FOLDER
 from overfly.runtime.node.database import BLOBS
@@ -27,13 +30,20 @@ def _reserve_bytes(size_bytes: int) -> float:
 
 class RoomGauge:
     def __init__(self, folder: Path, disk: SqliteDisk) -> None:
-        self._folder, self._disk = folder, disk
+        self._folder, self._records, self._disk = folder, folder / RECORDS_FOLDER, disk
+        self._memory_bytes, self._sampled_wall_s = 0, -math.inf
+
+    def _free_memory_bytes(self) -> int:
+        """Asking the kernel costs more than all the rest, and every heartbeat and every piece reads the gauge."""
+        if (wall_s := time.monotonic()) > self._sampled_wall_s + SILENT_WALL_S:
+            self._memory_bytes, self._sampled_wall_s = psutil.virtual_memory().available, wall_s
+        return self._memory_bytes
 
     def read(self) -> Room:
-        memory_bytes = psutil.virtual_memory().available
+        memory_bytes = self._free_memory_bytes()
         try:
             size_bytes, _, free_bytes = shutil.disk_usage(self._folder)
-            owed_bytes = scratch.owed_bytes(self._folder / RECORDS_FOLDER)
+            owed_bytes = scratch.owed_bytes(self._records)
         except OSError:
             # The disk has gone, which its scrub will find. To report it as full would get every job refused.
             return Room(0, memory_bytes)

@@ -178,6 +178,9 @@ class Election:
             leader.term.confirm(self._host.now(), LEADER_WALL_S * self._host.speed)
 
     async def _campaign(self) -> None:
+        for seat in lead.seats if (lead := self._membership.lead) else ():
+            if seat.site != self._host.name and self._membership.hears(seat.site):
+                self._host.shards.call_ahead(seat)
         name, entry = self._host.name, await self._host.records.get(LEADER)
         # The fleet's first site gets the first chance to lead, so that operators can predict the leader.
         holder, seen = (entry.value.decode(), entry.revision) if entry else (self._fleet.sites[0], 0)

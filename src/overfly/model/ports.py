@@ -656,6 +656,9 @@ class ShardProcess(Protocol):
 
 
 class ShardProcesses(Protocol):
+    def call_ahead(self, seat: Seat) -> None:
+        """Get ready to summon a running shard within a few seconds, so that this then takes fewer round trips."""
+
     def summon(
         self, seat: Seat, term: int, hear: Callable[[Message], None], lost: Callable[[ShardLoss], None]
     ) -> ShardProcess:

@@ -243,6 +243,9 @@ class SimulatedShards:
     new_shard: Callable[["SimulatedShards", Seat], SimulatedShard]
     running: dict[Seat, SimulatedShard] = field(default_factory=dict)
 
+    def call_ahead(self, seat: Seat) -> None:
+        """A simulated stream takes no time to open."""
+
     def summon(
         self, seat: Seat, term: int, hear: Callable[[Message], None], lost: Callable[[ShardLoss], None]
     ) -> SimulatedStream:

@@ -47,11 +47,29 @@ So a job goes ahead if the site's own replica shows the tokens unchanged, and no
 
 Our first version presumed from the last table that was read. A test showed that a token which the same site had just revoked then got as far as the job service. Hence the look at the replica, which costs nothing.
 
-**Checking the token in the commit is not built.** It would save 150 ms at the leader's site and 260 at the farthest (estimated). A batch that fails on it must lose only the admissions concerned, and these are the difficulties:
+## The token in the commit
 
-- Their plans must leave the ledger after their write was queued, which nothing does today.
-- A change that moves other jobs has freed room that later plans may have used, so it would still need the read.
-- Every change to any token would fail the batch, unless the write expects only its own token's entry.
+That last read then went too. The site sends the revision of the tokens' head with `Admit`, and the job's write expects it. Raft so orders the write against every revocation and every new quota.
+
+| one run each, Puertollano leading, p50 in ms | at the leader's site | at 85 ms | 150 | 170 | 220 |
+|---|--:|--:|--:|--:|--:|
+| with the read | 582 | 835 | 782 | 928 | 1,035 |
+| in the commit | **432** | 577 | 567 | 718 | **751** |
+
+The targets of 400 and 700 are missed by 30 and 50 ms. The way to the leader, the commit and the witness alone take 380 and 700. The only plain station is 230 and 330 ms from those two sites.
+A status is unchanged, at 155 to 263 ms. It is one round trip to the farthest site, and no majority can stand in for that without a lease.
+
+We had feared three things:
+
+- **A plan must leave the ledger after its write was queued.** A new job has freed nothing, so no later write rests on it. The writer commits the batch again without the presumed jobs, and their plans are released. If that commit fails too, the leader is deposed as before.
+- **A change that moves other jobs has freed room.** It alone reads the tokens first, at the leader, while it can still be taken back. A refusal reads them beside the term, so none is logged by an old quota.
+- **Any change to any token fails all presumed jobs under way.** It does, and each costs a plan. Their sites start them again with a read and no condition, so a stream of changes starves nobody. To expect only the token's own slot would have missed a team's quota, which has another.
+
+One case showed only in reading. Tries of one job share a submission, so a try with a revoked token could have kept alive a plan whose first try had given up. A submission therefore expects the oldest revision that any of its tries has presumed.
+
+## Catching up on changes
+
+A read of `/v1/changes` takes two round trips, and returned one segment of the archive, or 64 jobs. It now returns up to 30 segments, with a turn of the loop between two, and its look-ups of unlogged deliveries go side by side. A test counts the reads. It was not timed.
 
 ## The false `delivery_held_up`
 
@@ -85,4 +103,9 @@ In one run of all tests, a commit in `test_etcd_leadership.py` failed because it
 Beside six writers that kept the disk syncing, it failed 10 times of 10, though with two other messages of a lost quorum. With etcd's folders in memory, it passed 30 times of 30 beside the same writers.
 So the cause is very probably a stalled sync and not the handover. The test now keeps those folders in memory, and asserts what it did.
 It still bites: it failed 3 times of 3 without the wait for commits under way, and 3 of 3 with no protection at all. Those failures say that etcd "did not answer in time", which the one in question did not.
-That exact failure was not reproduced, so a handover that stalls a member's check of its quorum is not ruled out.
+That exact failure was not reproduced.
+
+Could a handover stall `keep_up` for the 3 s after which a site stops serving? Raft drops a read that reaches a new leader before its first commit, and early releases of etcd then waited 7 s.
+The oldest release that Overfly accepts, 3.4.23, sends such a read again at that commit and every half second: both of its messages are in the binary.
+We also ran `keep_up` in a loop at three members through 52 handovers, 40 of them on a real disk. Of 15,179 calls, 161 failed at once with "leader changed" or "no leader", and none took half a second.
+A failed check is repeated after 100 ms, and no site stopped serving. Those members had no delay between them.

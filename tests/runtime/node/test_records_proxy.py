@@ -1,7 +1,7 @@
 import asyncio
 import socket
 import time
-from unittest.mock import Mock
+from unittest.mock import Mock, call
 
 import pytest
 import uvloop
@@ -46,6 +46,24 @@ def test_a_call_ends_as_the_api_process_says_or_fails_if_it_is_stuck(monkeypatch
             with pytest.raises(EOFError):
                 await task
         near[1].close()
+
+    uvloop.run(scenario())
+
+
+def test_reads_of_the_sites_own_replica_reach_it_as_such() -> None:
+    async def scenario() -> None:
+        near, far = [await asyncio.open_unix_connection(sock=end) for end in socket.socketpair()]
+        site, records, own, revisions = RecordsProxy(near), Mock(), MemoryRecords(), Future[dict[str, int]]()
+        own.entries["k"], records.as_of.return_value = Entry("k", b"v", 7), own
+        revisions.resolve({"k": 7})
+        records.applied_revisions.return_value = revisions
+        tasks = [asyncio.create_task(work) for work in (site.run(Mock()), RecordsServer(far).run(records))]
+        assert await awaited(site.as_of(5).get("k")) == own.entries["k"]
+        assert await awaited(site.applied_revisions("k")) == {"k": 7}
+        assert records.mock_calls == [call.as_of(5), call.applied_revisions("k")]
+        for task, (_, writer) in zip(tasks, (near, far), strict=True):
+            task.cancel()
+            writer.close()
 
     uvloop.run(scenario())
 

@@ -57,6 +57,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [round trips](round-trips.md) | etcd's leader, the roll call, the witness and the tokens at real distances; work taken off the leader |
 | [credits](credits.md) | why a crowd made admission collapse; keeping jobs off satellites that are too slow |
 | [admission with one owner](admission-with-one-owner.md) | admitting at the sequencer alone; who goes first in a crowd |
+| [following the ledger](following-the-ledger.md) | where the pause at a change of leader goes; sites and planners that follow; idle chatter |
 | [room as it is used](room-as-it-is-used.md), [exposures](exposures.md) | fitting a dawn's jobs into the stores and the cameras |
 | [head of the queue](head-of-the-queue.md), [mending](mending.md), [cheaper repairs](cheaper-repairs.md) | less planning for crowded places, lost conflicts and repairs |
 | [repairs in a crowded queue](repairs-in-a-crowded-queue.md), [what urgent jobs wait for](what-urgent-jobs-wait-for.md) | why some were slow or failed; what might still shorten urgent jobs |

@@ -40,7 +40,14 @@ So a site follows only from 1,000 live jobs, and stops at half of that. Below it
 
 ## What is left
 
-RESULTS
+| the longest wait at each of three kills, s | nearby | at real distances |
+|---|---|---|
+| before | 7.9, 8.2, 9.7 | 13.3, 11.9, 10.2 |
+| following | | 5.3, 6.4, 4.2 |
+| and digests and early connections | 3.0, 2.9, 3.7 | 4.4, 5.9, 7.0 |
+| the target | 3 | 4 |
+
+So the targets are missed. Each row is one run, and short tests shared the cores during some. Four busy processes did so throughout the third, whose last election alone took 3.1 s.
 
 Nearby, a second passes before the leader is missed, and half a second of processor time goes to the comparison and to the jobs' passes and quotas.
 At real distances etcd elects its own leader first, which took 0.5 to 2 s more. A client that got 503 then comes back up to a second later, as `Retry-After` tells it to, and its admission takes a second while etcd is led from elsewhere.

@@ -34,7 +34,7 @@ def test_no_note_is_lost_as_the_ring_is_written_over_by_one_leader_after_another
     for writes in (3, PAGES - 1, 1, 3 * PAGES, 100, 0):
         writer = FencedWriter(records, 1)
         read = ReadTelemetry(Mock(records=records, now=float, speed=1), Term(0), writer)
-        spawn(read.recover()).result()
+        spawn(read.recover(records)).result()
         for (name, boot_s), read_s in latest.items():
             assert read.was_read_in_an_earlier_term(Telemetry(name, boot_s, read_s, (), ()))
             assert not read.was_read_in_an_earlier_term(Telemetry(name, boot_s, read_s + 0.5, (), ()))

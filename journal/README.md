@@ -103,6 +103,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [cost of the records](cost-of-the-records.md) | what the API and etcd take; a roll call in place of an entry in the log |
 | [the governor's ceiling](governor-ceiling.md) | a clock that settles at what the host can bear; why more planners lost |
 | [an overloaded sequencer](an-overloaded-sequencer.md) | keeping its backlog from feeding itself |
+| [shares](shares.md) | three queues in place of the throttle; why plans are not passed as bytes; a crowd's handshakes |
 | [a slow leader](a-slow-leader.md), [status reads](status-reads.md) | sparing the leader's loop |
 | [processes and disks](processes-and-disks.md) | 494 processes that sync, on one machine |
 | [damaged disks](damaged-disks.md) | proving that a key is absent; why damage restarts a node |

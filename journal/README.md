@@ -81,6 +81,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | [wire and radio](wire-and-radio.md) | BPv7 and TCPCLv4, paced on a fast clock |
 | [other DTN nodes](other-dtn-nodes.md) | reading what real nodes send, and a job through HDTN |
 | [a satellite's processor time](what-a-satellite-costs.md), [its memory](a-satellites-memory.md), [fewer telecommands](fewer-telecommands.md) | where they go, and what was saved |
+| [packs](packs.md) | one row for the pieces of an output, and the counts that guard a job's cost |
 | [guards](guards.md) | how much slack plans need for real processes |
 | [previews](previews.md) | a small picture of each capture, in time that no job has booked |
 | [imaging](imaging.md) | real pixels, the same on every machine; coasts, clipping and resolution |

@@ -40,3 +40,24 @@ These were weighed on paper, and only the first of each was built.
   The commit before fails in the same way if the pauses begin 7 or 11 s later, so the bug is older, and it is open.
 - **A link shard could answer its briefing with telemetry** before the next shard had been briefed, which would then have missed the change. All are marked first.
 - **The batches at first passed by the shares of the loop,** which had been built at the same time. Under overload they would have held up the writes behind them.
+- **The wait at the link shards was worked out again for each suspected satellite,** at every heartbeat. That took 0.6 ms a job in the runs below, and would have grown with both numbers. It is now done only for those that are polled.
+
+## The figures
+
+One run of each, of three times Kestrel at speed 10 with five shards, on five cores of a busy machine. The later commit also has other work on admission, and lacks the last fix above.
+
+    python -m benchmarks stage out --times 3 --speeds 0:10 --minutes 35 --planners 3 --partitions 2 --window 20 35
+
+| for each job, in minutes 20 to 35 | `40ea2861` | `d8ba3308` |
+|---|--:|--:|
+| messages of telemetry that the sequencer opened | 13.0 | none, but 8.3 batches |
+| changes and reports that it sent the shards | 162 | 30 |
+| keys put; of which for telemetry | 20.9; about 10 | 12.2; 1.8 |
+| its CPU, ms | 36.6 | 35.2 |
+| the shards' CPU, ms | 37.6 | 41.1 |
+
+**These runs show no certain gain in CPU.** At four jobs a second a shard gets 11 messages of telemetry a second, so a batch has 1.6, and most of the sequencer's time is idle work.
+Batches are capped at 20 a second for each shard and direction, so the gain must come at higher rates, and those were not measured.
+
+At speed 16, in minutes 6 to 22, the sequencer took 21 ms a job. Taking in the batches was 1.3 of that, or 130 µs a message where 50 was the aim. Reading stations' messages, nearly all heartbeats, was 5.7 and sending its own 1.8.
+So heartbeats are now its largest cost. They go with the number of stations and not of jobs, and only fewer of them would help.

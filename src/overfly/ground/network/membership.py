@@ -334,7 +334,7 @@ class Membership:
         if len(self._heard_s) < len(self._fleet.stations):
             joined = (one.name for one in self._fleet.stations if one.name not in self._heard_s)
             self._heard_s = dict.fromkeys(joined, -math.inf) | self._heard_s
-        unheard = set(takewhile(lambda station: not self.hears(station), self._heard_s))
+        unheard = self._unheard()
         dozed_s = self._dozed_s if self._is_awake else self._ticked_s
         is_short = self._host.now() < dozed_s + PATIENCE_WALL_S * self._host.speed
         if not (unheard and self.has_just_woken and is_short):
@@ -413,7 +413,8 @@ class Membership:
 
     def spare_bytes(self) -> dict[str, float]:
         """Return what the disk of each station that is up has to spare."""
-        return {station: spare for station, spare in self._spare_bytes.items() if self.hears(station)}
+        unheard = self._unheard()
+        return {station: spare for station, spare in self._spare_bytes.items() if station not in unheard}
 
     def are_placing(self) -> bool:
         """Return whether any site may be about to ask others to keep products for which it has no room."""
@@ -435,6 +436,9 @@ class Membership:
     def sites_leader_last(self) -> list[str]:
         """Return the control sites that are up. The leader comes last, since it is the busiest."""
         return sorted(filter(self.hears, self._sites), key=lambda site: site == self.leader)
+
+    def _unheard(self) -> set[str]:
+        return set(takewhile(lambda station: not self.hears(station), self._heard_s))
 
     def _is_recent(self, time_s: float) -> bool:
         return (self._is_within_silence(time_s) or self._may_be_unread(time_s)) and time_s > self.stepped_s()

@@ -173,8 +173,10 @@ class FleetWatch:
                 node for node in avoided if not (state.fleet.is_station(node) or node in state.fleet.retired)
             ]
             probe_due_s = {node: probe_due_s.get(node, -math.inf) for node in satellites}
-            due = (node for node, due_s in probe_due_s.items() if state.overdue_s(due_s) <= now_s)
-            for node in sorted(due, key=probe_due_s.__getitem__)[:_POLLS_PER_BEAT]:
+            first = sorted(probe_due_s, key=probe_due_s.__getitem__)[:_POLLS_PER_BEAT]
+            for node in first:
+                if state.overdue_s(probe_due_s[node]) > now_s:
+                    break
                 awaited = self._uplinks.router.awaited(node, self._uplinks.send(node, Poll()))
                 probe_due_s[node] = max(
                     awaited.answer_due_s, now_s + state.fleet.policy.detection.probe_gap_s

@@ -45,6 +45,7 @@ So a site follows only from 1,000 live jobs, and stops at half of that. Below it
 | before | 7.9, 8.2, 9.7 | 13.3, 11.9, 10.2 |
 | following | | 5.3, 6.4, 4.2 |
 | and digests and early connections | 3.0, 2.9, 3.7 | 4.4, 5.9, 7.0 |
+| the same, with no tests beside it, and with link shards | | 4.6, 5.3, 5.2 |
 | the target | 3 | 4 |
 
 So the targets are missed. Each row is one run, and short tests shared the cores during some. Four busy processes did so throughout the third, whose last election alone took 3.1 s.

@@ -41,6 +41,7 @@ Figures and names are of their time. What is true today is in [`docs/`](../docs/
 | **Planning** | |
 | [the order of the planner's tries](the-order-of-the-planners-tries.md) | one list of fallbacks, and refusals as types |
 | [true refusals](true-refusals.md) | telling capacity that has run out from capacity that is kept |
+| [the planners' cost](the-planners-cost.md) | a quarter less with the same plans, and what less search would gain and cost |
 | [counter-offers](counter-offers.md) | the earliest deadline that would fit, at less than the cost of a plan; lifting the fair share |
 | [contact plan](contact-plan.md) | which windows become contacts |
 | [slots](slots.md) | a dense fleet's crosslinks, matched by the news that they pass on |

@@ -20,6 +20,8 @@ Whole searches at ever longer deadlines, as in the prototype, were not built. Ea
 
 A deadline 15% shorter than the offer fitted once in the 93. Admission is not quite monotonic in the deadline, so an offer is not proved to be the very earliest.
 
+On map 7, made a day in daylight, 151 of the 152 refusals among the jobs that start in hours 31 to 33 had an offer, and all of those were admitted. An offer added 66 ms to a refusal's 285.
+
 In hours 12.5 to 14 of `day-double.jsonl.gz` all 30 refusals had a late plan. Their offers were all admitted, and asking the queue added 10 ms to refusals of 1,170 ms.
 
 ## What gets no offer

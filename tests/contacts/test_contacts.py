@@ -6,6 +6,7 @@ import signal
 from collections import defaultdict
 from functools import cache
 from itertools import pairwise
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -257,6 +258,15 @@ def test_plans_that_differ_can_share_a_cache_folder(tmp_path):
     for fleet, tuning in (small(), None), (narrow, None), (small(), Tuning(pass_s=300)):
         cached, fresh = ContactPlan(fleet, tmp_path, tuning), ContactPlan(fleet, None, tuning)
         assert list(cached.rows(0, 3000)) == list(fresh.rows(0, 3000))
+
+
+def test_a_reader_lets_go_of_old_tables_that_the_keeper_has_forgotten(tmp_path):
+    reader, keeper = ContactPlan(small(), tmp_path), ContactPlan(small(), tmp_path)
+    for day in range(1, 12, 2):
+        reader.blocks(day * 86_400 + 3600, day * 86_400 + 3601)
+        keeper.forget((day + 1) * 86_400)
+    lines = Path("/proc/self/maps").read_text().splitlines()
+    assert sum(str(tmp_path) in line for line in lines) == 1
 
 
 def test_forgetting_frees_files_but_loses_nothing(tmp_path):

@@ -336,6 +336,9 @@ class ContactPlan:
     def _load(self, span: Span) -> ContactTable:
         if self.folder is None:
             return self._make(span)
+        # A mapped table keeps its file's room, and a descriptor, after another process has forgotten it.
+        past = span.first - MAX_LOOKAHEAD_S / self._block_s
+        self._drop(lambda held: held.last < past and not self._path(held).exists())
         path = self._path(span)
         while True:
             try:

@@ -74,3 +74,14 @@ def test_a_submission_that_still_waited_for_its_turn_is_collected_without_a_cras
 
     uvloop.run(end_a_term())
     crash.assert_not_called()
+
+
+def test_a_failed_lookup_ends_the_node_only_if_a_duty_was_waiting_for_it() -> None:
+    async def crashes_for(context: dict[str, object]) -> int:
+        crash_on_loop_errors(crash := Mock())
+        error = socket.gaierror(socket.EAI_NONAME, "Name or service not known")
+        asyncio.get_running_loop().call_exception_handler({"exception": error, **context})
+        return crash.call_count
+
+    assert uvloop.run(crashes_for({"message": "Future exception was never retrieved"})) == 0
+    assert uvloop.run(crashes_for({"message": "a duty failed", "duty": Mock()})) == 1

@@ -13,7 +13,7 @@ from functools import partial
 from typing import Any, NoReturn
 
 from overfly.aio.large_blocks import give_back_large_blocks
-from overfly.aio.loop_errors import is_closed_connection, report_loop_error
+from overfly.aio.loop_errors import is_abandoned_lookup, is_closed_connection, report_loop_error
 from overfly.contacts.notices import COMMITTED, NoticeFile
 from overfly.contacts.plan import ContactPlan
 from overfly.ground.products.objects import owner_of
@@ -334,7 +334,7 @@ def crash_on_loop_errors(crash: Callable[[BaseException], NoReturn]) -> None:
         ):
             return
         is_lost = isinstance(error, ConnectionError) and "duty" not in context
-        if error is None or is_lost or is_closed_connection(context):
+        if error is None or is_lost or is_closed_connection(context) or is_abandoned_lookup(context):
             report_loop_error(loop, context)
         else:
             crash(error)

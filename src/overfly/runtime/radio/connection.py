@@ -25,6 +25,8 @@ from overfly.security.identity import Identity
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 _WAKING_BYTES = 55
 """So many unread bytes wake the process. That is more than three acknowledgements have, and less than any bundle."""
+UNKNOWN_CALLER = "?"
+"""It stands for the address of a peer that reset the connection before that could be read."""
 
 
 class Owner(Protocol):
@@ -44,7 +46,7 @@ class Connection(asyncio.Protocol):
 
     def __init__(self, name: str, transfer_mru: int, owner: Owner, trust: Identity | Proofs, to: str | None):
         """Prepare a session. `to` is the node that this end connects to, or None for an incoming connection."""
-        self.caller = "?"
+        self.caller = UNKNOWN_CALLER
         self._trust = trust
         self._tls: Tls | None = None
         self.session = Session(node_id(name), transfer_mru, active=bool(to), tls=isinstance(trust, Identity))
@@ -111,7 +113,7 @@ class Connection(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._socket: socket.socket = transport.get_extra_info("socket")
-        self.caller = (transport.get_extra_info("peername") or ("?",))[0]
+        self.caller = (transport.get_extra_info("peername") or (UNKNOWN_CALLER,))[0]
         if self._over:
             self.cut()
         self.flush()

@@ -35,7 +35,7 @@ from overfly.model.messaging.bundles import Bundle, ControlBundle, CustodySignal
 from overfly.model.messaging.messages import SKEW_S
 from overfly.model.messaging.real_sizes import WAITING_BYTES, bundle_bytes
 from overfly.runtime.radio.backlog import BacklogWatch
-from overfly.runtime.radio.connection import Connection
+from overfly.runtime.radio.connection import UNKNOWN_CALLER, Connection
 from overfly.runtime.radio.context import RadioContext, tell
 
 _NOT_SENT = -1
@@ -275,7 +275,8 @@ class Link:
             if connection is self._connection:
                 self._connection = None
         else:
-            reached[host] = connection.caller
+            if connection.caller != UNKNOWN_CALLER:
+                reached[host] = connection.caller
 
     def _come_up(self) -> None:
         session = self._connection.session if self._connection else None

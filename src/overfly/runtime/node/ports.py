@@ -259,7 +259,7 @@ class StationProcessHost(ProcessHost):
         super().__init__(deployment, name, contacts)
         give_back_large_blocks()
         self.plug_ins = steps
-        self.shares = Shares(time.monotonic, asyncio.get_running_loop().call_soon)
+        self.shares = Shares(time.monotonic, lambda turn: asyncio.get_running_loop().call_soon(turn))
         self.computer = OnBoardComputer(
             self, deployment.fleet, deployment.variation, self.true_orbits, apart=True
         )

@@ -28,3 +28,22 @@ At speed 400, 828 of 829 jobs had been delivered and one was under way when we s
 | contact plans on all disks | 47 MB | 419 MB | slowing |
 
 etcd's disk, the catalogue and the backups had about levelled off.
+
+## Eight days with orders and a restore
+
+`python -m benchmarks month --days 12` played at speed 250 on three cores, with its disks in memory, at `edb360bd`. It takes 1.8 cores there. At 500, three cores were too few, and 6 of 37 jobs failed.
+The first four days delivered all 366 jobs, with a p95 of 51 minutes, and the restore on day 5 went through. On day 9 other work took the machine to a load of 124, the fleet fell behind and refused jobs, and the run was stopped. So only eight days count, and the second life is unchecked.
+
+| on day | 1 | 4 | 5, restored | 8 | 11 |
+|---|--:|--:|--:|--:|--:|
+| a site's descriptors | 78 | 162 | 102 | 262 | 325 |
+| a site's memory, MB | 56 | 67 | 61 | 78 | 92 |
+| a plain station's memory, MB | 28 | 32 | 35 | 56 | 68 |
+
+It found two bugs.
+
+- **Nodes held deleted contact tables.** Each process keeps up to 252 tables mapped, and only the keeper forgot old ones. With new orbits twice a day, a site reached that bound after six days, with 228 deleted files open. A process now lets go of the past tables whose files are gone, whenever it maps another. This may be the "2 MB a day" above, but no run since has shown that.
+- **A failed lookup crashed a satellite.** uvloop goes on looking up a name when its caller is cancelled, and the error then reaches the loop's handler, which ends the node. Six lines reproduce that. The hosts had only addresses, so the name was probably `?`, which the radio noted when a peer reset the connection before its address was read. Both are mended.
+
+**The month cannot pass `overfly check` yet.** A record holds only the calls of the played clients, so each job that the order desk submits counts as "never admitted". Those 16 were the only violations of the first four days.
+Either the desk's calls must get into the record, or the month must order through played clients alone, which leaves out standing orders.

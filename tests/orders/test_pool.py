@@ -4,7 +4,7 @@ import math
 from datetime import UTC, datetime
 
 import shapely
-from hypothesis import given
+from hypothesis import example, given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
@@ -49,6 +49,7 @@ class Ground:
         return [step.job for step in job.product_steps]
 
 
+@example(0.45, 0.45, 1, False)  # Just one cell.
 @given(st.floats(-79.5, 79.5), st.floats(-180, 180), st.integers(1, 3), st.booleans())
 def test_cells_cover_just_the_ordered_ground(lat: float, lon: float, count: int, is_outlined: bool) -> None:
     def wrapped(lon: float) -> float:

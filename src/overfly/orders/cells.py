@@ -35,6 +35,7 @@ PITCH_DEG = 0.18
 MAX_LAT_DEG = 80
 """Nearer the poles, a tile is too far from square for a grid of rows."""
 _VALUES_IN_A_STEP = 8
+_ROUNDING_DEG = 1e-9
 
 
 class Cell(NamedTuple):
@@ -144,9 +145,15 @@ def _covering(capture: Step) -> Iterator[Cell]:
 
 
 def _spanned(low: float, high: float, pitch: float, side: float) -> range:
-    margin = min(0.99 * (side - pitch), high - low) / 2
-    first = math.floor((low + margin) / pitch)
-    return range(first, max(first, math.floor((high - margin) / pitch)) + 1)
+    def middle(index: int) -> float:
+        return round((index + 0.5) * pitch, 6)
+
+    first, last, reach = math.floor(low / pitch), math.floor(high / pitch), side / 2 + _ROUNDING_DEG
+    if first < last and middle(first + 1) - reach <= low:
+        first += 1
+    if first < last and middle(last - 1) + reach >= high:
+        last -= 1
+    return range(first, last + 1)
 
 
 def _rings(ground: BaseGeometry) -> Outline:

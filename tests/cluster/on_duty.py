@@ -3,6 +3,7 @@
 import json
 import subprocess
 import sys
+from functools import partial
 
 from playwright.sync_api import Page, expect
 
@@ -40,21 +41,31 @@ def lose_a_host_and_then_the_leader(hosts: Hosts, victim: str) -> None:
             hosts.stop(next(host.name for host in bundle.cluster.hosts if leader in host.nodes), kill=True)
             expect(page.locator("#readiness tr", has_text=leader)).to_contain_text("does not hear it")
             eventually(lambda: client.fleet_status().leader not in (None, leader))
+            # The console repeats a change only ten times, so the new leader must be serving.
+            eventually(lambda: [it.name for it in client.fleet_status().sites if it.not_ready] == [leader])
             _use_the_controls(client, page)
         _export(hosts, client, victim)
 
 
 def _lose(hosts: Hosts, client: Client, page: Page, victim: str) -> None:
     nodes = next(host.nodes for host in client.fleet_status().hosts if host.name == victim)
+
+    def open_incidents() -> list[str | None]:
+        listed = client.incidents(limit=500).incidents
+        return [it.host for it in listed if it.state == "open" and set(it.about) & set(nodes)]
+
+    # A host that has started late has outages from before that. They must have ended, or they would be listed too.
+    for satellite in (it.name for it in load_fleet(hosts.fleet).satellites if it.name in nodes):
+        eventually(partial(hosts.has_heard, satellite))
+    eventually(lambda: not open_incidents())
     hosts.stop(victim, kill=True)
     expect(page.locator("#hosts tr", has_text=victim)).to_contain_text("silent for")
     expect(page.locator("#age")).to_contain_text("hosts down")
     expect(page.locator("#incidents")).to_contain_text(f"host {victim} (")
 
-    def open_incidents_once_several_are_missed() -> list[str]:
+    def open_incidents_once_several_are_missed() -> list[str | None]:
         down = next(host.down for host in client.fleet_status().hosts if host.name == victim)
-        listed = client.incidents(limit=500).incidents if len(down or ()) > 2 else ()
-        about_it = [it.host for it in listed if it.state == "open" and set(it.about) & set(nodes)]
+        about_it = open_incidents() if len(down or ()) > 2 else []
         return about_it if victim in about_it else []
 
     assert eventually(open_incidents_once_several_are_missed) == [victim]

@@ -11,9 +11,10 @@ import httpx
 import pytest
 from msgspec.structs import replace
 
-from overfly.client import Client, InputError, Terms
+from overfly.client import InputError, Terms
 from overfly.workloads.generate import make_workload
 from tests.cluster.fleets import eventually, overfly, three_site_fleet
+from tests.cluster.test_desk import connect
 from tests.fleets import EXAMPLES
 
 AREA = json.loads((EXAMPLES / "port.geojson").read_text())["geometry"]
@@ -68,7 +69,7 @@ def test_a_greedy_analyst_is_held_to_a_quota_and_a_modest_one_gets_in(tmp_path: 
         assert listed["bo"]["quota"] == {"jobs": 1, "capture_gb": 50}
         assert listed["ada"]["quota"] == {"jobs": 10_000, "capture_gb": 10**9}
 
-        fay = Client.from_folder(data, token=token("add", "fay").stdout.strip())
+        fay = connect(data, token("add", "fay").stdout.strip())
         terms = Terms(key="flood", priority="urgent", deadline_s=86_400, not_before_s=86_400, tile_mb=3000)
         fay.place_order("mosaic", (100, 10, 102.5, 12.5), replace(terms, min_sun_elevation_deg=None))
 
@@ -81,6 +82,6 @@ def test_a_greedy_analyst_is_held_to_a_quota_and_a_modest_one_gets_in(tmp_path: 
         waiting = eventually(held_back)
         with pytest.raises(InputError, match="only an operator"):
             fay.expedite_order("flood")
-        assert Client.from_folder(data).expedite_order("flood").expedited_by == "(first token)"
+        assert connect(data).expedite_order("flood").expedited_by == "(first token)"
         eventually(lambda: waiting & {job.key for job in fay.jobs()})
     assert [log.read_text() for log in (data / "logs").iterdir() if log.stat().st_size] == []

@@ -41,6 +41,7 @@ def test_customers_share_cells_but_see_only_their_own_ground_through_a_lost_lead
         bobs, cells = admitted(bob, "mosaic", FIELD, terms("bobs"))
         cyds, same_cells = admitted(cyd, "change", NEXT_FIELD, terms("cyds"))
         dropped, _ = admitted(bob, "mosaic", FIELD, terms("dropped"))
+        bob.cancel_order("dropped")  # At once, since an order that has been delivered cannot be cancelled.
         assert cells and same_cells
         assert admitted(bob, "mosaic", FIELD, replace(terms("own"), own_captures=True))[1] == []
         assert operator.status(cells[0]).owner == POOL.owner
@@ -48,7 +49,6 @@ def test_customers_share_cells_but_see_only_their_own_ground_through_a_lost_lead
             bob.status(cells[0])
         with pytest.raises(Refused, match="is the key of no job of yours"):
             bob.submit(reader(cells[0], key="theirs"))
-        bob.cancel_order("dropped")
         kill(fleet, leader(data))
 
         for client, key, job, area in ((bob, "bobs", bobs, FIELD), (cyd, "cyds", cyds, NEXT_FIELD)):

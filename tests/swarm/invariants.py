@@ -130,10 +130,10 @@ class Invariants:
     def _watch_store(self, machine: Machine) -> None:
         store = machine.core.store
         held = [held for job in store.jobs for held in store.of_job(job)]
-        written = [(key, h) for key, label in machine.disk.labels(PIECES) for h in pieces_in(label)]
-        if Counter((h.key, h.piece.output, h.piece.index, h.in_pack) for h in held) != Counter(
-            (key, h.piece.output, h.piece.index, h.in_pack) for key, h in written
-        ):
+        rows = {key: pieces_in(label) for key, label in machine.disk.labels(PIECES)}
+        written = Counter((key, h.piece.output, h.piece.index, h.in_pack) for key in rows for h in rows[key])
+        indexed = Counter((h.key, h.piece.output, h.piece.index, h.in_pack) for h in held)
+        if indexed != written or not all(rows.values()):
             self._flag("store", f"the index of {machine.name} differs from its disk")
         if abs(sum(h.piece.size_mb for h in held) - store.used_mb) > 0.01:
             self._flag("store", f"{machine.name} has lost count of what it holds")

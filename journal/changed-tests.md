@@ -72,3 +72,26 @@ These were only read.
 `e03468f4` was said to have loosened the manual's test of a rehearsal. That commit adds the file, and [the commits before it are gone](a-change-that-ci-refused.md).
 The test starts its hosts again if they are not up before the first fault is due, but it plays the workload once and demands the whole verdict.
 A restore beside the live fleet is tested in `cluster/test_object_store.py`.
+
+## The changes since `40ea2861`
+
+A second review (model-run) read every changed test and every change to `audit/`. It tried no mutation. No limit, seed or workload of a fault test had changed.
+
+| test or rule | verdict |
+|---|---|
+| an urgent job passes its analyst's queue (`simulation/test_quotas.py`) | **Open.** `52ae311a` replaced fewer than 40 requests for a plan by at most 24 jobs begun. The old form now fails with `40 < 40`, so it was not restored. The urgent job is planned in the same round as before, and is answered at 462 s against 464 s. Five more requests begin at that very moment, which the deleted throttle used to spread out. The new bound is a little looser: it has five to spare, and the old had four. |
+| the `store` invariant | It no longer saw a row without any piece. It does again. |
+| the swarm's excuse for `previewed` | It holds for one event, and only if the simulated records answered at that site then. The check is unchanged. |
+| the check's rules for cells | They need no fetch and are in no figure. That applies only to a record with `submitted.jsonl`. |
+| the inbox's long turn, the throttle, lent turns, quiet changes | What they guarded is gone. `model/test_shares.py`, `test_triage.py` and `test_shard_stream.py` test what replaced it. |
+| telemetry that went to a lost sequencer; the reads of tokens | Each now tests one way, and `test_link_shards.py` and `test_presumed_tokens.py` test the other. |
+| a reader in an outage of the store | The expected failure went as the same test. |
+
+Four new tests on real processes had races. Only the first was seen to fail, in a draft of its repair.
+
+| test | race | now |
+|---|---|---|
+| the report's use of stores | A mean over the fleet's whole life was 0.00009 before rounding to four places, and fell as the fleet idled. | It takes the samples near a delivery. |
+| an operator sees hosts die | Outages from the host's late start could still be open when it was killed. And the console's ten tries could end before the new leader served. | It waits for both. |
+| shared tiles | An order could be delivered before it was cancelled. | It is cancelled at once. That narrows the race, and does not close it. |
+| an expedited order | Its clients gave up after 30 s. | They have the tests' usual patience. |

@@ -127,7 +127,12 @@ class Sites:
 
     def leader(self, names: str) -> str:
         """The one of these running sites whose etcd leads."""
-        return next(name for name in itertools.cycle(names) if asyncio.run(_leads(self.etcds(name)[0])))
+        deadline_s = time.monotonic() + PATIENCE_S
+        for name in itertools.cycle(names):
+            if asyncio.run(_leads(self.etcds(name)[0])):
+                break
+            assert time.monotonic() < deadline_s, "waited in vain for an etcd to lead"
+        return name
 
     def isolate(self, names: Iterable[str]) -> None:
         with (self.root / "sides").open("r+b") as file:
@@ -224,10 +229,12 @@ def is_alive(process: psutil.Process) -> bool:
 
 
 async def _leads(etcd: psutil.Process) -> bool:
-    from overfly.runtime.etcd.client import Client
+    from overfly.runtime.etcd.client import Client, Leaderless
 
     client = Client(Path(etcd.cwd()), [])
     try:
         return (await client.role(PATIENCE_S))[1]
+    except Leaderless:  # An election is under way.
+        return False
     finally:
         await client.close()

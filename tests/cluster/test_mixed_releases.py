@@ -54,8 +54,11 @@ def test_a_host_that_is_upgraded_alone_stays_out_until_the_others_follow(tmp_pat
 
 
 def without_change(asked: Json) -> Json:
-    """The two releases give other bytes for `change`, and the check knows only those of this one."""
-    steps = [step | {"op": "orthorectify"} if step["op"] == "change" else step for step in asked["steps"]]
+    """The two releases give other bytes for `change`, and for a product of one rectified tile.
+
+    The check knows only those of this one.
+    """
+    steps = [step | {"op": "mosaic"} if step["op"] == "change" else step for step in asked["steps"]]
     return asked | {"steps": steps}
 
 

@@ -83,5 +83,8 @@ def test_a_greedy_analyst_is_held_to_a_quota_and_a_modest_one_gets_in(tmp_path: 
         with pytest.raises(InputError, match="only an operator"):
             fay.expedite_order("flood")
         assert connect(data).expedite_order("flood").expedited_by == "(first token)"
+        connect(data).expedite_order("flood")
+        entries = [it for it in connect(data).trail() if it.action == "order_expedited"]
+        assert [(it.by, it.subject) for it in entries] == [("(first token)", "flood")]
         eventually(lambda: waiting & {job.key for job in fay.jobs()})
     assert [log.read_text() for log in (data / "logs").iterdir() if log.stat().st_size] == []

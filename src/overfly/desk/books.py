@@ -223,11 +223,13 @@ class Books:
         await self.refresh()
         return is_done
 
-    async def change(self, kind: type[T], key: str, change: Callable[[T], T]) -> None:
+    async def change(
+        self, kind: type[T], key: str, change: Callable[[T], T], act: AnyEntry | None = None
+    ) -> None:
         """Apply `change` to the latest value, if there is one. This desk's writers take turns, so none always loses."""
         async with self.turn_at((kind, key)):
             while (old := self.get(kind, key)) and (new := change(old)) != old:
-                if await self.swap((old, new)):
+                if await self.swap((old, new), act=act):
                     return
 
     def _news_of(self, order: Order, old: Kept | None) -> dict[str, bytes]:

@@ -42,6 +42,7 @@ Action = Literal[
     "forecast_given",
     "passes_denied",
     "denial_withdrawn",
+    "order_expedited",
 ]
 TOPIC_OF: dict[str, Topic] = {
     "token_added": "tokens",
@@ -62,6 +63,7 @@ TOPIC_OF: dict[str, Topic] = {
     "forecast_given": "settings",
     "passes_denied": "settings",
     "denial_withdrawn": "settings",
+    "order_expedited": "settings",
 }
 KEPT = 10_000
 MAX_SUBJECT = 200

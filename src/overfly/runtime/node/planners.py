@@ -118,7 +118,8 @@ def _work(planner: Proposer, connection: socket.socket) -> None:
     with contextlib.suppress(OSError):
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     site = BlockingChannel[Update | Prepare | Solve](connection, Update | Prepare | Solve)
-    site.send(Ready(os.getpid()))
+    with contextlib.suppress(ConnectionError):  # The site may go at any time, which `receive` then shows.
+        site.send(Ready(os.getpid()))
     while command := site.receive():
         if isinstance(command, Reset):
             planner.ledger.clear()
@@ -140,7 +141,8 @@ def _work(planner: Proposer, connection: socket.socket) -> None:
                 site.send(Raised())
                 raise
             ms = (time.perf_counter() - began) * 1000
-            site.send(Solved(command.serial, Raw(codec.encode(proposal)), ms))
+            with contextlib.suppress(ConnectionError):
+                site.send(Solved(command.serial, Raw(codec.encode(proposal)), ms))
 
 
 async def _start_worker(fork_server: socket.socket) -> tuple[Channel[_Report], Ready]:

@@ -206,6 +206,33 @@ def test_a_client_that_joins_a_crossing_is_answered_no_sooner_than_the_line_allo
     assert math.isclose(stage.now_s - asked_s, stage.world.fleet.line_s(1200), abs_tol=5)
 
 
+def test_a_download_that_is_asked_for_again_is_logged_with_all_of_its_time_on_the_line(
+    tmp_path: Path,
+) -> None:
+    """Jobs fill the lines once most of the product has crossed, until the site has given up."""
+    stage, is_full = Stage(tmp_path, job("a", ("cap", "capture")), shape="ground-slow-lines"), True
+    stage.until("archived")
+    stage.run(HOUR_S)
+    machines, sites, began_s = stage.world.machines, stage.world.fleet.sites, stage.now_s
+    site = next(site for site in sites if not products_at(stage, site))
+    fetcher, delivery = machines[site].core.products.fetcher, stage.record("a").delivery
+    first = spawn(fetcher.for_client("a", delivery, 0))
+    stage.run(140)
+    for sender, peer in permutations(sites, 2):
+        machines[sender].core.line.carry(Crossing(peer, 1e6, lambda: is_full, lambda: None))
+    while not first.done:
+        stage.run(10)
+    second = spawn(fetcher.for_client("a", delivery, 0))
+    stage.run(10)
+    is_full, freed_s = False, stage.now_s
+    relayed = stage.until("relayed")
+    stage.run(200)
+    assert first.result() is None and second.result()
+    assert relayed["t"] - freed_s < 100, "it keeps the time that it has had"
+    stage.keeps_every_promise()
+    assert relayed["start"] == pytest.approx(began_s, abs=1)
+
+
 @pytest.mark.parametrize("mishap", ["raises", "is abandoned"])
 def test_a_download_that_goes_wrong_holds_up_no_later_one(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, mishap: str

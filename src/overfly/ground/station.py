@@ -333,8 +333,8 @@ class StationCore(Agent):
                 list(run), [site for site in chosen if site not in (self.host.name, *but)], push_bytes
             )
 
-    def send_product(self, request: msg.Fetch) -> None:
-        self._send_data(request, self.products.answer(request))
+    def send_product(self, request: msg.Fetch, queued_s: float | None = None) -> None:
+        self._send_data(request, replace(self.products.answer(request), queued_s=queued_s))
 
     def _send_data(self, request: msg.Request, answer: Answer) -> None:
         if answer.body is None or not self.calls.is_repeat(request.caller, request.call_id):

@@ -121,6 +121,8 @@ def _check_content(fleet: Fleet, sender: str, message: msg.Message, now_s: float
         case msg.SlotLost():
             require(is_name(message.job), "a job has no valid name")
             vetting.check_times(message.start_s)
+        case msg.Reply():
+            vetting.check_times(message.answer.queued_s)
 
 
 def _check_report(report: msg.StationReport, now_s: float) -> None:

@@ -173,7 +173,8 @@ class Fetcher:
             )
             if answer.body is not None and may_be_part(answer.body, delivery):
                 if purpose == "client" and fleet.line_s(delivery.part_mb):
-                    host.log(Relayed(key, asked_s, delivery.part_mb, site))
+                    start_s = asked_s if answer.queued_s is None else min(asked_s, answer.queued_s)
+                    host.log(Relayed(key, start_s, delivery.part_mb, site))
                 return Fetched(site, answer.body)
             if answer.code == UNSURE.code and self._membership.hears(site):
                 stalled.append(site)

@@ -35,10 +35,13 @@ class ProductSender:
         line: Backhaul,
         calls: Calls,
         products: ProductStore,
-        send: Callable[[Fetch], None],
+        send: Callable[[Fetch, float], None],
         sites_behind: Callable[[], list[str]],
     ) -> None:
-        """`send` answers a request with its bytes at once. `sites_behind` names the sites whose repair is behind."""
+        """`send` answers a request with its bytes at once, and says when they were queued.
+
+        `sites_behind` names the sites whose repair is behind.
+        """
         self._clock, self._line, self._calls, self._products, self._send = clock, line, calls, products, send
         self._sites_behind = sites_behind
         self._queued: dict[_Wanted, _Requests] = {}
@@ -57,7 +60,7 @@ class ProductSender:
                 request.caller,
                 request.delivery.part_mb,
                 partial(self._is_wanted, wanted, requests),
-                partial(self._crossed, wanted),
+                partial(self._crossed, wanted, self._clock.now()),
                 is_under_way=False,
                 is_for_client=request.purpose == "client",
             )
@@ -73,7 +76,7 @@ class ProductSender:
             del self._queued[wanted], self._crossings[wanted]
         return bool(requests)
 
-    def _crossed(self, wanted: _Wanted) -> None:
+    def _crossed(self, wanted: _Wanted, queued_s: float) -> None:
         del self._crossings[wanted]
         for request, _ in self._queued.pop(wanted).values():
-            self._send(request)
+            self._send(request, queued_s)

@@ -153,7 +153,7 @@ class Uploaded(JobEvent):
 
 
 class Relayed(JobEvent):
-    """A part of the job's product has come over a limited line, for a client. It was asked for at `start`."""
+    """A part of the job's product has come over a limited line, for a client. It was first asked for at `start`."""
 
     start: float
     size_mb: float

@@ -296,3 +296,5 @@ class Answer(Extensible, frozen=True):
     grant: Grant | None = None
     mark: bytes = b""
     """With a leader's answer to a change: the sealed mark of records that have it (`runtime/etcd/witnesses.py`)."""
+    queued_s: float | None = None
+    """With bytes that have crossed a limited line: when they were queued for it, perhaps for an earlier request."""

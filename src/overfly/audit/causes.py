@@ -28,7 +28,7 @@ from overfly.audit.job_log import JobLog
 from overfly.audit.orbit_changes import ORBIT_CHANGED, orbit_objection
 from overfly.audit.outages import TROUBLES, Outage
 from overfly.audit.overruns import lagged_before
-from overfly.audit.takings import LINK_TAKEN, TAKINGS
+from overfly.audit.takings import LINK_TAKEN, TAKINGS, is_on_a_line
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.variation import KINDS, variation_objection
 from overfly.audit.word_of_end import WordOfEnd
@@ -82,7 +82,9 @@ class Causes:
         if failure.kind in CHANGES:
             return CHANGES[failure.kind](audit, log, failure)
         untrue = TAKINGS[failure.kind](audit, log, failure)
-        return untrue or Causes(audit, audit.job_logs[failure.by or ""])._took_without_fault(failure)
+        if untrue or is_on_a_line(audit, failure):
+            return untrue
+        return Causes(audit, audit.job_logs[failure.by or ""])._took_without_fault(failure)
 
     def _took_without_fault(self, failure: Failure) -> str | None:
         """Return why no node that `failure` names has made this job take another's room or link time, or None."""

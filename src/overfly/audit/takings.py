@@ -5,13 +5,18 @@ Room was taken if the job `by` had data in a store that was too small for all th
 Link time was taken if the job had data to send, and a peer then stored or declined data of `by` from that node
 before the contact ended. Only a fault of the contact, or a release of that data, may have kept it from crossing.
 
-`causes.py` then asks whether a fault lay behind either.
+Time on a line was taken if the job had data to send, and the product of `by` then crossed that line, out of the node
+or into its peer. That product must have been left with one working site, by a fault that the event names.
+
+`causes.py` then asks whether a fault lay behind the first two.
 """
 
 from overfly.audit.context import Audit
 from overfly.audit.dependencies import Dependencies
-from overfly.audit.events import Booked, Failure, Released, SpareDeclined, Stored
+from overfly.audit.events import Booked, Delivered, Failure, Output, Released, SpareDeclined, Stored
+from overfly.audit.holdings import Part, trace_outputs
 from overfly.audit.job_log import JobLog
+from overfly.audit.outages import TROUBLES
 from overfly.audit.tolerance import SKEW_S
 
 ROOM_TAKEN = "room_taken"
@@ -36,6 +41,8 @@ def link_objection(audit: Audit, log: JobLog, failure: Failure) -> str | None:
     node, at_s, other = failure.node, failure.t, audit.job_logs.get(failure.by or "")
     if not Dependencies(audit, log).held(node, at_s):
         return "names a contact over which the job had nothing to send just then"
+    if is_on_a_line(audit, failure):
+        return _line_objection(audit, other, failure)
     contact = audit.contact_from.get((node, failure.peer, failure.start))
     if contact is None or not contact.start_s - SKEW_S <= at_s <= contact.end_s + audit.tolerance.act_s:
         return "names no contact that the node had just then"
@@ -44,6 +51,45 @@ def link_objection(audit: Audit, log: JobLog, failure: Failure) -> str | None:
     if not _was_spare_sent(audit, other, failure, contact.end_s + audit.tolerance.store_s):
         return "names a job of which no spare was sent in that time"
     return None
+
+
+def is_on_a_line(audit: Audit, failure: Failure) -> bool:
+    ends = failure.node, failure.peer
+    return failure.kind == LINK_TAKEN and audit.fleet.ground is not None and audit.stations.issuperset(ends)
+
+
+def _line_objection(audit: Audit, by: JobLog | None, failure: Failure) -> str | None:
+    if by is None or by.job is None or by.accepted_s > failure.t + SKEW_S:
+        return "names no job that had a product"
+    product = Output(by.job.product, by.all(Delivered)[0].attempts.get(by.job.product, 0))
+    trace = trace_outputs(audit.without_verdict(), by, audit.sizes_mb(by.job)).get(product)
+    from_s = failure.t - audit.tolerance.recovery_s
+    if not any(_was_left_alone(audit, part, failure, from_s) for part in (trace.parts if trace else ())):
+        return "names no fault that had left the other job's product at one site"
+    has_crossed = any(
+        piece.t >= from_s and (piece.source == failure.node or piece.node == failure.peer)
+        for piece in by.all(Stored)
+    )
+    # A site that comes back with its copy, or a new fault of a site, may have ended the crossing.
+    faults = (outage for _, outage in audit.outages.causes(audit.fleet.sites, audit.record.end_s))
+    is_cut_short = any(from_s <= (o.struck_s if o.kind == "dropout" else o.end_s) for o in faults)
+    return None if has_crossed or is_cut_short else "names a job whose product did not then cross that line"
+
+
+def _was_left_alone(audit: Audit, part: Part, failure: Failure, from_s: float) -> bool:
+    """Return whether at most one site had `part` and worked from `from_s` on, since a named fault had struck a copy."""
+    copies = [holding for holding in part.holdings if holding.node in audit.fleet.sites]
+    sound = {
+        h.node
+        for h in copies
+        if h.from_s <= from_s and failure.t < h.until_s
+        if not audit.outages.during(h.node, from_s, failure.t, TROUBLES)
+    }
+    return len(sound) <= 1 and any(
+        h.node == node and outage.struck_s <= h.until_s + SKEW_S and h.from_s <= outage.end_s
+        for node, outage in audit.outages.causes(failure.about, failure.t)
+        for h in copies
+    )
 
 
 def _was_spare_sent(audit: Audit, by: JobLog, failure: Failure, until_s: float) -> bool:

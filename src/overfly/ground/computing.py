@@ -57,7 +57,7 @@ class ComputingStation(StationCore, Worker):
         super().__init__(host, fleet, contacts)
         self.line = Backhaul(host, fleet, self.tell)
         self._sender = ProductSender(
-            host, self.line, self.calls, self.products, self.send_product, self.membership.behind_with_repairs
+            host, fleet.sites, self.membership, self.line, self.calls, self.products, self.send_product
         )
         self.links.add_line(self._transmit)
         # A line has no contacts, so a signal may outlast a restart. It must not then match another piece's number.

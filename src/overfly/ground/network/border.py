@@ -118,6 +118,7 @@ def _check_content(fleet: Fleet, sender: str, message: msg.Message, now_s: float
             _check_turn(message, now_s)
         case msg.TurnAnswer():
             vetting.check_past(now_s, message.until_s)
+            require(message.taken_for is None, "only a control site may keep a product's copy")
         case msg.SlotLost():
             require(is_name(message.job), "a job has no valid name")
             vetting.check_times(message.start_s)
@@ -141,5 +142,6 @@ def _check_turn(asked: msg.AskTurn, now_s: float) -> None:
     require(0 <= asked.later_s <= vetting.LONGEST_S, "a time is out of range")
     if asked.slot:
         vetting.check_times(asked.slot.start_s, asked.slot.end_s, asked.slot.issued_s)
+    require(asked.replaces is None, "only a control site may replace a product's copy")
     if asked.oversize:
         vetting.check_output(asked.oversize)

@@ -10,6 +10,10 @@ delivered products, unless a site's repair is behind: see `products/fetcher.py`.
 repair gives its slot to another job, so of two slots that overlap, the one that was booked later goes first. A turn
 that is refused, or that has no answer, is asked for again.
 
+Plans may have booked all of a line for hours before a site is lost. So a *pressing* copy, of a product that has long
+been at one site, comes before all slots in the time that new jobs must leave to such repairs. A `link_taken` at the
+sender names each job that loses a slot by that.
+
 If an oversize piece costs another its slot, that is logged at the end of the line which the two have shared.
 
 Lag at either end costs only the time that it takes. A turn is refused only if the line is taken, never for having been
@@ -28,8 +32,8 @@ from typing import NamedTuple
 from overfly.dtn.hold_ups import log_hold_up
 from overfly.ground.network import messages as msg
 from overfly.ground.network.line_queue import Crossing, LineQueue, Queued
-from overfly.ground.network.messages import TURN_S, Slot
-from overfly.model.events.failures import LargeOutput
+from overfly.ground.network.messages import TURN_S, LostCopy, Slot
+from overfly.model.events.failures import LargeOutput, LinkTaken
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.jobs.plan import Output
 from overfly.model.messaging.bundles import DataBundle
@@ -66,6 +70,17 @@ class _Overrun(NamedTuple):
         return self.until_s > max(due_s, now_s - _PUSHED_S)
 
 
+class _Taking(NamedTuple):
+    """A spell in which pressing copies have had a line, and the latest of them."""
+
+    lost: LostCopy
+    since_s: float
+    until_s: float
+
+    def has_cost(self, slot: Slot) -> bool:
+        return self.since_s < slot.end_s + ON_TIME_S and slot.start_s < self.until_s + _PUSHED_S
+
+
 @dataclass(slots=True)
 class _Turn:
     queued: Queued
@@ -73,6 +88,10 @@ class _Turn:
     duration_s: float
     frozen_s: float
     is_overdue: bool = False
+
+
+def _misses_slot(queued: Queued, start_s: float) -> bool:
+    return queued.slot is not None and start_s + queued.unasked_s > queued.slot.end_s + ON_TIME_S
 
 
 class Backhaul:
@@ -99,6 +118,10 @@ class Backhaul:
         """The latest oversize output that has kept the line past its slot, outwards and inwards."""
         self._pushed: set[str] = set()
         """The peers that have said, of the last turn in a slot, that it came behind an oversize piece."""
+        self._period_s, self._kept_s = fleet.kept_line_time_s(fleet.policy.stations.repair_share)
+        self._takings: dict[str, _Taking] = {}
+        """The latest taking of this station's line outwards, and of each peer's line inwards."""
+        self._taking_in: _Taking | None = None
 
     # Sending
 
@@ -109,12 +132,12 @@ class Backhaul:
         self.queue.add(Queued(crossing, slot, ready_s, duration_s, duration_s))
         self._advance()
 
-    def hurry(self, crossing: Crossing) -> None:
-        """Put a copy of a product ahead of all else that waits for idle time."""
-        if not crossing.is_under_way:
+    def hurry(self, crossing: Crossing, replaces: LostCopy | None = None) -> None:
+        """Put a copy of a product ahead of all else that waits for idle time. If it `replaces` one, it is pressing."""
+        if not crossing.is_under_way or crossing.replaces != replaces:
             if queued := next((queued for queued in self.queue if queued.crossing is crossing), None):
                 self.queue.discard(queued)
-            crossing.is_under_way = True
+            crossing.is_under_way, crossing.replaces = True, replaces
             if queued:
                 self.queue.add(queued, first=True)
             self._advance()
@@ -130,6 +153,8 @@ class Backhaul:
         queued = turn.queued
         if queued.slot:
             (self._pushed.add if answer.is_pushed else self._pushed.discard)(queued.crossing.peer)
+        if answer.taken_for:
+            self._note_taking(queued.crossing.peer, answer.taken_for, answer.until_s)
         if turn.is_overdue:
             self._busy_until_s.pop(queued.crossing.peer, None)
             self._host.at(self._host.now(), self._advance)
@@ -155,8 +180,10 @@ class Backhaul:
             start_s = max(self._out_s, queued.ready_s, now_s - self._catch_up_s())
             if not queued.crossing.is_wanted():
                 self.queue.discard(queued)
-            elif queued.slot and start_s + queued.unasked_s > queued.slot.end_s + ON_TIME_S:
+            elif _misses_slot(queued, start_s):
                 self._lose_slot(queued)
+            elif (lost := queued.crossing.replaces) and self._may_press(now_s):
+                self._press(queued, start_s, lost)
             else:
                 self._ask(queued, start_s)
         due_s = max(self._out_s, min(map(self._due_s, self.queue.contenders(now_s)), default=math.inf))
@@ -172,20 +199,50 @@ class Backhaul:
     def _next(self, now_s: float) -> Queued | None:
         """Return what is to have the next turn: the piece whose slot ends first, or else what has waited longest."""
         due = [queued for queued in self.queue.contenders(now_s) if self._due_s(queued) <= now_s]
+        if due and due[0].crossing.replaces and self._may_press(now_s):
+            return due[0]
         slots = {queued.slot for queued in due if queued.slot}
         due.sort(key=lambda queued: queued.rank)
         return next((q for q in due if not any(slot.displaces(q.slot) for slot in slots)), None)
 
     def _due_s(self, queued: Queued) -> float:
-        return max(queued.ready_s, 0 if queued.slot else self._busy_until_s.get(queued.crossing.peer, 0))
+        has_claim = queued.slot or queued.crossing.replaces
+        return max(queued.ready_s, 0 if has_claim else self._busy_until_s.get(queued.crossing.peer, 0))
+
+    def _may_press(self, now_s: float) -> bool:
+        """Return whether a turn that begins now lies in the time that is kept for repairs."""
+        return TURN_S <= self._period_end_s(now_s) - now_s <= self._kept_s
+
+    def _period_end_s(self, now_s: float) -> float:
+        return (now_s // self._period_s + 1) * self._period_s
+
+    def _press(self, queued: Queued, start_s: float, lost: LostCopy) -> None:
+        """Ask for a pressing copy's turn, and give up at once the slots that it costs."""
+        self._ask(queued, start_s, lost)
+        self._note_taking(self._host.name, lost, self._out_s)
+        for other in list(self.queue.contenders(self._host.now())):
+            if (
+                other.ready_s < self._out_s
+                and _misses_slot(other, self._out_s)
+                and other.crossing.is_wanted()
+            ):
+                self._lose_slot(other)
+
+    def _note_taking(self, station: str, lost: LostCopy, until_s: float) -> None:
+        now_s, last = self._host.now(), self._takings.get(station)
+        since_s = last.since_s if last and now_s < last.until_s + _PUSHED_S else now_s
+        self._takings[station] = _Taking(lost, since_s, until_s)
 
     def _lose_slot(self, queued: Queued) -> None:
         if (bundle := queued.crossing.bundle) and queued.slot:
             job, name = bundle.piece.output.job, self._host.name
+            takings = filter(None, map(self._takings.get, (name, peer := queued.crossing.peer)))
+            if lost := next((taking.lost for taking in takings if taking.has_cost(queued.slot)), None):
+                self._host.log(LinkTaken(list(lost.sites), [job], lost.job, peer, queued.slot.start_s))
             if oversize := self._to_blame(queued):
                 log_hold_up(self._host.log, LargeOutput, [name], [job], oversize)
-            elif queued.crossing.peer in self._pushed:
-                self._tell(queued.crossing.peer, msg.SlotLost(name, job, queued.slot.start_s))
+            elif peer in self._pushed:
+                self._tell(peer, msg.SlotLost(name, job, queued.slot.start_s))
         self.queue.take_slot_from(queued)
 
     def _to_blame(self, queued: Queued) -> Output | None:
@@ -196,7 +253,7 @@ class Backhaul:
         is_pushed = overrun and overrun.has_pushed(queued.ready_s, self._host.now())
         return overrun.output if overrun and is_pushed else None
 
-    def _ask(self, queued: Queued, start_s: float) -> None:
+    def _ask(self, queued: Queued, start_s: float, replaces: LostCopy | None = None) -> None:
         host, crossing, turn_id = self._host, queued.crossing, f"{self._boot_s}/{next(self._serial)}"
         duration_s = min(queued.unasked_s, TURN_S)
         queued.unasked_s -= duration_s
@@ -220,9 +277,8 @@ class Backhaul:
             self._to_blame(queued) if queued.slot and self._out_s + later_s > queued.slot.end_s else None
         )
         times = start_s, duration_s, queued.slot, later_s
-        self._tell(
-            crossing.peer, msg.AskTurn(host.name, turn_id, *times, crossing.is_under_way, piece, oversize)
-        )
+        data = crossing.is_under_way, piece, oversize, replaces
+        self._tell(crossing.peer, msg.AskTurn(host.name, turn_id, *times, *data))
         host.at(host.now() + self._answer_s(), partial(self._note_overdue, turn_id))
 
     def _note_overdue(self, turn_id: str) -> None:
@@ -232,6 +288,8 @@ class Backhaul:
             self.queue.take_slot_from(turn.queued)
             self._busy_until_s[turn.queued.crossing.peer] = silent_s
             self._host.at(silent_s, partial(self._give_up, turn_id))
+            if turn.queued.crossing.replaces:
+                self.hurry(turn.queued.crossing)  # No job is to lose its slot for a peer that may be gone.
 
     def _give_up(self, turn_id: str) -> None:
         if turn := self._turns.pop(turn_id, None):
@@ -270,11 +328,16 @@ class Backhaul:
         earliest_s = max(asked.start_s, self._host.now() - self._catch_up_s())
         start_s = max(self._in_s, earliest_s)
         hold_s = max(HOLD_S, 1.5 * POLL_WALL_S * self._host.speed)
+        taking = self._taking_in
+        if taking and not asked.replaces and self._host.now() < taking.until_s:
+            answer = msg.TurnAnswer(asked.turn_id, "busy", taking.until_s, taken_for=taking.lost)
+            self._answers[asked.station] = answer
+            return answer
         # Idle time may follow a slot at once, unless that has run over. So it cannot make a row of slots ever later.
         kept_s = [
             until_s + (hold_s if not asked.slot and until_s > slot.end_s + IDLE_WAIT_S else 0)
             for slot, until_s in self._coming.values()
-            if slot.displaces(asked.slot)
+            if slot.displaces(asked.slot) and not asked.replaces
         ]
         # As at the sender's end, a piece that runs over ends before the next slot's begins, or both might be late.
         is_pushed = False
@@ -284,7 +347,7 @@ class Backhaul:
             kept_s += [overrun.until_s] if is_earlier else []
         free_s = max(start_s, *kept_s, -math.inf if asked.is_under_way else self._wanted_s + hold_s)
         if free_s > start_s + _ROUNDING_S or start_s > earliest_s + (
-            ON_TIME_S if asked.slot else IDLE_WAIT_S
+            ON_TIME_S if asked.slot or asked.replaces else IDLE_WAIT_S
         ):
             answer = msg.TurnAnswer(asked.turn_id, "busy", min(free_s, self._host.now() + _BUSY_S), is_pushed)
         else:
@@ -295,6 +358,9 @@ class Backhaul:
             if asked.slot and asked.oversize:
                 until_s = min(self._in_s + asked.later_s, asked.slot.end_s + ON_TIME_S)
                 self._overrun_in = _Overrun(asked.oversize, asked.station, until_s)
+        if asked.replaces:
+            until_s = min(answer.until_s + hold_s, self._period_end_s(self._host.now()))
+            self._taking_in = _Taking(asked.replaces, start_s, until_s)
         if asked.is_under_way:
             self._wanted_s = max(self._wanted_s, answer.until_s)
         self._answers[asked.station] = answer

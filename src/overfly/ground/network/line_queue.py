@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from itertools import count
 from operator import attrgetter
 
-from overfly.ground.network.messages import Slot
+from overfly.ground.network.messages import LostCopy, Slot
 from overfly.model.messaging.bundles import DataBundle
 
 _BY_PLACE, _BY_SLOT = attrgetter("place"), attrgetter("slot.start_s", "place")
@@ -34,6 +34,8 @@ class Crossing:
     """The data, if it is a piece in custody. It is then sent again for as long as it is wanted."""
     is_for_client: bool = False
     """Whether it is a product that the peer only passes on to a client. It gives way to a copy that is to be kept."""
+    replaces: LostCopy | None = None
+    """The lost copy that it replaces, while it is *pressing*: see `line.py`."""
 
 
 @dataclass(slots=True, eq=False)
@@ -62,14 +64,17 @@ class LineQueue:
         self._idle: defaultdict[str, list[Queued]] = defaultdict(list)
         """For each peer, the data of jobs that are under way and has no slot."""
         self._copies: list[Queued] = []
+        self._pressing: list[Queued] = []
         self._places = count(1)
 
     def __iter__(self) -> Iterator[Queued]:
-        for row in (self._booked, *self._idle.values(), self._copies):
+        for row in (self._booked, *self._idle.values(), self._copies, self._pressing):
             yield from row
 
     def __len__(self) -> int:
-        return len(self._booked) + sum(map(len, self._idle.values())) + len(self._copies)
+        return (
+            len(self._booked) + sum(map(len, self._idle.values())) + len(self._copies) + len(self._pressing)
+        )
 
     def add(self, queued: Queued, *, first: bool = False) -> None:
         queued.place = -next(self._places) if first else next(self._places)
@@ -100,6 +105,7 @@ class LineQueue:
 
         Copies of products go one at a time, since each is of use only when whole.
         """
+        yield from self._pressing
         for queued in self._booked:
             yield queued
             if queued.slot and queued.slot.start_s > now_s:
@@ -119,4 +125,6 @@ class LineQueue:
     def _row(self, queued: Queued) -> tuple[list[Queued], "attrgetter[tuple[float, ...]]"]:
         if queued.slot:
             return self._booked, _BY_SLOT
+        if queued.crossing.replaces:
+            return self._pressing, _BY_PLACE
         return self._idle[queued.crossing.peer] if queued.crossing.is_under_way else self._copies, _BY_PLACE

@@ -213,6 +213,13 @@ class Slot(Extensible, frozen=True, array_like=True):
         return self.issued_s > other.issued_s and self.start_s < other.end_s and other.start_s < self.end_s
 
 
+class LostCopy(Extensible, frozen=True, array_like=True):
+    """Says that only one site has the product of `job`, and which sites may have lost its other copy."""
+
+    job: str
+    sites: tuple[str, ...]
+
+
 TURN_S = 2.0
 """The longest turn on a line."""
 
@@ -233,6 +240,8 @@ class AskTurn(codec.Message, frozen=True):
     """The piece that is to come, if there is no need to send it to a station that has it."""
     oversize: Output | None = None
     """The oversize output for which the slot's pieces will end after it, if there is one."""
+    replaces: LostCopy | None = None
+    """The lost copy for which this turn comes before all slots, if it does."""
 
 
 class TurnAnswer(codec.Message, frozen=True):
@@ -244,6 +253,8 @@ class TurnAnswer(codec.Message, frozen=True):
     """When the turn that is granted ends, or when to ask for the busy line again."""
     is_pushed: bool = False
     """Whether an oversize piece has kept the line into the slot of this turn."""
+    taken_for: LostCopy | None = None
+    """The lost copy whose replacement has the line, if that is why it is busy."""
 
 
 class SlotLost(codec.Message, frozen=True):
@@ -447,6 +458,8 @@ class Fetch(Request, frozen=True):
     delivery: Delivery
     part: int = 0
     purpose: Purpose = "client"
+    due_s: float | None = None
+    """For a copy: when it would have come if the caller's repair had had its share of the line."""
 
 
 class ReplicateProduct(Request, frozen=True):

@@ -5,7 +5,7 @@ other, so that they neither fill the holder's buffers nor share a limited line, 
 
 Copies get only the lines' idle time. If that gives them less than their share, the repair is *behind*, and new jobs
 may book only the rest of the lines' time until it has caught up. Its copies then come first in idle time, too, since
-the data of jobs that have lost their slots can fill that for hours.
+the data of jobs that have lost their slots can fill that for hours. In the end they take slots: see `sender.py`.
 """
 
 import math
@@ -166,10 +166,11 @@ class Fetcher:
         host, fleet, still_wall_s = self._host, self._fleet, self._still_wall_s(delivery)
         wait_s = fleet.policy.stations.download_wait_s if purpose == "client" else math.inf
         by_s = host.now() + wait_s + fleet.line_s(delivery.part_mb) + still_wall_s * host.speed
+        due_s = self._due_s if purpose == "copy" and fleet.line_s(delivery.part_mb) else None
         for site in sorted(self._other_sites(key, delivery), key=lambda site: site != first):
             asked_s = host.now()
             answer = await self._calls.ask_for_data(
-                site, still_wall_s, by_s, Fetch, key, delivery, part, purpose
+                site, still_wall_s, by_s, Fetch, key, delivery, part, purpose, due_s
             )
             if answer.body is not None and may_be_part(answer.body, delivery):
                 if purpose == "client" and fleet.line_s(delivery.part_mb):

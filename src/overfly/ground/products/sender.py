@@ -2,19 +2,26 @@
 
 A product, or a part of one, keeps its place in the line's queue, and the time that it has had, for as long as its site
 goes on asking. Each request is answered `QUEUED` meanwhile, so that site goes on waiting.
+
+A copy for a site whose repair is behind comes first in idle time. One that is `OVERDUE_S` late is *pressing*, for
+as long as no other site that is up has the product. It then takes slots: see `network/line.py`.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import NamedTuple
 
 from overfly.ground.network.calls import QUEUED, Calls
 from overfly.ground.network.line import Backhaul
 from overfly.ground.network.line_queue import Crossing
-from overfly.ground.network.messages import Fetch, Purpose
+from overfly.ground.network.membership import Membership
+from overfly.ground.network.messages import Fetch, LostCopy, Purpose
 from overfly.ground.products.store import ProductStore
-from overfly.model.ports import Clock
+from overfly.model.future import spawn
+from overfly.model.ports import Host
 from overfly.model.timeouts import SILENT_WALL_S
+
+OVERDUE_S = 1800
 
 
 class _Wanted(NamedTuple):
@@ -31,19 +38,17 @@ _Requests = dict[str, tuple[Fetch, float]]
 class ProductSender:
     def __init__(
         self,
-        clock: Clock,
+        host: Host,
+        sites: Sequence[str],
+        membership: Membership,
         line: Backhaul,
         calls: Calls,
         products: ProductStore,
         send: Callable[[Fetch, float], None],
-        sites_behind: Callable[[], list[str]],
     ) -> None:
-        """`send` answers a request with its bytes at once, and says when they were queued.
-
-        `sites_behind` names the sites whose repair is behind.
-        """
-        self._clock, self._line, self._calls, self._products, self._send = clock, line, calls, products, send
-        self._sites_behind = sites_behind
+        """`send` answers a request with its bytes at once, and says when they were queued."""
+        self._host, self._sites, self._membership = host, sites, membership
+        self._line, self._calls, self._products, self._send = line, calls, products, send
         self._queued: dict[_Wanted, _Requests] = {}
         self._crossings: dict[_Wanted, Crossing] = {}
 
@@ -53,23 +58,38 @@ class ProductSender:
         if is_new and (answer := self._products.answer(request)).body is None:
             return self._calls.reply(request, answer)
         requests = self._queued.setdefault(wanted, {})
-        requests[request.call_id] = request, self._clock.now()
+        requests[request.call_id] = request, self._host.now()
         self._calls.reply(request, QUEUED)
         if is_new:
             crossing = self._crossings[wanted] = Crossing(
                 request.caller,
                 request.delivery.part_mb,
                 partial(self._is_wanted, wanted, requests),
-                partial(self._crossed, wanted, self._clock.now()),
+                partial(self._crossed, wanted, self._host.now()),
                 is_under_way=False,
                 is_for_client=request.purpose == "client",
             )
             self._line.carry(crossing)
-        if request.purpose == "copy" and wanted in self._crossings and request.caller in self._sites_behind():
-            self._line.hurry(self._crossings[wanted])
+        if request.purpose == "copy" and wanted in self._crossings:
+            if request.due_s is not None and self._host.now() > request.due_s + OVERDUE_S:
+                spawn(self._press_if_alone(request, self._crossings[wanted]))
+            elif request.caller in self._membership.behind_with_repairs():
+                self._line.hurry(self._crossings[wanted])
+
+    async def _press_if_alone(self, request: Fetch, crossing: Crossing) -> None:
+        key, delivery, name, uploads = request.key, request.delivery, self._host.name, self._products.uploads
+        others = [site for site in self._membership.live_product_sites() if site != name]
+        is_safe = (
+            await self._products.census.holders(others, key, delivery)
+            or (uploads and uploads.has_receipt(key, delivery))
+            or self._products.is_removed(key, delivery)
+        )
+        down = (site for site in self._sites if site not in others)
+        losers = tuple(sorted({request.caller, *delivery.sites, *down} - {name}))
+        self._line.hurry(crossing, None if is_safe else LostCopy(key, losers))
 
     def _is_wanted(self, wanted: _Wanted, requests: _Requests) -> bool:
-        since_s = self._clock.now() - 3 * SILENT_WALL_S * self._clock.speed
+        since_s = self._host.now() - 3 * SILENT_WALL_S * self._host.speed
         for call_id in [call_id for call_id, (_, at_s) in requests.items() if at_s < since_s]:
             del requests[call_id]
         if not requests and self._queued.get(wanted) is requests:

@@ -100,7 +100,7 @@ class InputUnreadable(Failure):
 
 
 class LinkTaken(Failure):
-    """A piece has given its slot in a contact to a spare of the job `by`, which replaces a lost copy."""
+    """A piece has given its slot in a contact or on a line to data of the job `by`, which replaces a lost copy."""
 
     by: str
     peer: str

@@ -347,6 +347,8 @@ SMALLEST_PIECE_MB = 0.001
 _MARGIN_S, _MARGIN_SHARE = 15, 0.02
 _LEAST_POINTING_S = 5
 _MAX_LANES = 32
+_PERIOD_BATCHES = 20
+"""The time that is kept on the lines recurs after as long as this many batches take."""
 
 
 LABEL_BLOCK, ENVELOPE_BLOCK = 192, 193
@@ -656,6 +658,12 @@ class Fleet(Struct, frozen=True, dict=True):
     def line_s(self, size_mb: float) -> float:
         """Return how long job data takes from one station to another."""
         return size_mb * 8 / self.line_mbps
+
+    def kept_line_time_s(self, share: float) -> tuple[int, int]:
+        """Return a period, and how much of the end of each is kept free on all lines to leave `share` of them."""
+        lane_mb_per_s = self.line_mbps / 8 / max(self.capabilities[self.stations[0].name].line_lanes, 1)
+        batch_s = max(math.ceil(self.batch_mb / lane_mb_per_s), 1)
+        return _PERIOD_BATCHES * batch_s, round(_PERIOD_BATCHES * share) * batch_s
 
     def is_station(self, name: str) -> bool:
         return self.index.get(name, -1) >= len(self.satellites)

@@ -8,7 +8,6 @@ most can pay that, and the others are merged in orbit. See `journal/finishing-on
 Without `[ground]` in the fleet file, passes cost the same as crosslinks, and there is nothing else to price.
 """
 
-import math
 from typing import NamedTuple
 
 import numpy as np
@@ -24,8 +23,6 @@ PASSING, BOOKING, SENDING, RECEIVING, PROCESSING = range(5)
 """The rows of `station_prices`: a second of a pass, the idle time around a booked pass, a second of a lane of the line
 out and of the line in, and a second of a processor.
 """
-_PERIOD_BATCHES = 20
-"""The time that is kept on the lines recurs after as long as this many batches take."""
 
 
 class Stations(NamedTuple):
@@ -54,9 +51,8 @@ def stations_for(fleet: Fleet, ledger: Ledger, usable: NDArray[np.bool_], kept_s
     is_site[[fleet.index[site] for site in fleet.working_stations.intersection(fleet.sites)]] = True
     lanes, can_process = int(resources.count[LINE_IN, -1]), bool(processors[len(fleet.satellites) :].any())
     lane_mb_per_s = fleet.line_mbps / 8 / max(lanes, 1)
-    batch_s = max(math.ceil(fleet.batch_mb / lane_mb_per_s), 1)
-    kept = round(_PERIOD_BATCHES * kept_share)
-    period_s, kept_s = min(_PERIOD_BATCHES * batch_s, NEVER), min(kept * batch_s, NEVER // 2)
+    period_s, kept_s = fleet.kept_line_time_s(kept_share)
+    period_s, kept_s = min(period_s, NEVER), min(kept_s, NEVER // 2)
     return Stations(
         lanes, lane_mb_per_s, period_s, kept_s, can_process, resources.speedup, processors, is_site & usable
     )

@@ -151,6 +151,34 @@ def test_a_line_that_is_full_of_a_job_under_way_excuses_no_wait_for_a_second_cop
     assert Rule.GROUND_COPIES in draft.verdict().counts
 
 
+@pytest.mark.parametrize(
+    ("flaw", "objection"),
+    [
+        ({}, None),
+        ({"t": 300}, "names a contact over which the job had nothing to send just then"),
+        ({"by": "nobody"}, "names no job that had a product"),
+        ({"about": ["gamma"]}, "names no fault that had left the other job's product at one site"),
+        ({"t": 9000}, "names no fault that had left the other job's product at one site"),
+        ({"node": "gamma", "peer": "alpha"}, "names a job whose product did not then cross that line"),
+    ],
+)
+def test_time_on_a_line_is_taken_only_by_a_product_that_a_fault_has_left_at_one_site(
+    draft: Draft, flaw: dict[str, object], objection: str | None
+) -> None:
+    with_ground(draft)
+    draft.fault(1000, "dropout", "beta", 10)
+    draft.stored(3100, "beta", "mask", "alpha")
+    draft.workload.append({"at": 10, "job": draft.job | {"key": "k"}})
+    for node in ("alpha", "gamma"):
+        draft.stored(2000, node, "cap", WORKER, job="k")
+    draft.log(10_000, "alpha", "failed", job="k", reason="")
+    taken = {"kind": "link_taken", "about": ["beta"], "jobs": ["k"], "by": "j", "peer": "gamma", "start": 0}
+    draft.log(3000, "alpha", "failure", **taken)
+    draft.events[-1] |= flaw
+    said = [str(v) for v in draft.verdict().violations if v.rule == Rule.FAILED and "job k" in str(v)]
+    assert [objection in message for message in said] == [True] if objection else not said
+
+
 def test_a_download_shares_the_lines_too(draft: Draft) -> None:
     with_ground(draft, backhaul_mbps=400)
     draft.log(330, "gamma", "relayed", job="j", start=326, size_mb=600, **{"from": "alpha"})

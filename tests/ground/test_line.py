@@ -54,6 +54,15 @@ class Network:
 
         self.lines[sender].carry(Crossing(peer, size_mb, lambda: True, arrive, is_under_way), slot)
 
+    def press(self, sender: str, peer: str, size_mb: float) -> None:
+        """Send a copy that replaces a lost one."""
+        crossing = Crossing(peer, size_mb, lambda: True, self._note_copy, is_under_way=False)
+        self.lines[sender].carry(crossing)
+        self.lines[sender].hurry(crossing, msg.LostCopy("alone", ("lost",)))
+
+    def _note_copy(self) -> None:
+        self.arrived_s["copy"] = self.timeline.now_s
+
     def played(self) -> dict[str, float]:
         self.timeline.run_until(1000)
         return self.arrived_s
@@ -80,6 +89,28 @@ def test_each_way_of_a_line_carries_one_thing_at_a_time(second: tuple[str, str],
     network.send("first", A, B)
     network.send("second", *second)
     assert max(network.played().values()) == pytest.approx(last_s, abs=0.5)
+
+
+@pytest.mark.parametrize("booked", [(A, C), (C, B)], ids=["line out", "line in"])
+def test_a_pressing_copy_takes_only_the_slots_in_the_time_that_is_kept_for_repairs(
+    booked: tuple[str, str],
+) -> None:
+    """The line is booked throughout. The copy needs more than one period, and ends in the second."""
+    network, logged = Network(), []
+    period_s, kept_s = small_ground(100).kept_line_time_s(0.8)
+    network.machines[booked[0]].log = logged.append
+    for start_s in range(0, 2 * period_s, 20):
+        bundle = data_bundle()
+        piece = replace(bundle.piece, output=Output(f"{start_s}", "cap", 1))
+        crossing = Crossing(booked[1], 250, lambda: True, lambda: None, bundle=replace(bundle, piece=piece))
+        crossing.send = partial(setattr, crossing, "is_wanted", lambda: False)
+        network.lines[booked[0]].carry(crossing, msg.Slot(start_s, start_s + 20, 0))
+    network.press(A, B, size_mb=12.5 * (kept_s + 110))
+    open_s, end_s = period_s - kept_s, network.played()["copy"]
+    assert end_s == pytest.approx(period_s + open_s + 110, abs=20)
+    assert {(it.tag(), it.by, *it.about) for it in logged} == {("link_taken", "alone", "lost")}
+    lost_s = {int(job) for it in logged for job in it.jobs}
+    assert lost_s == {s for s in range(0, 2 * period_s, 20) if s % period_s >= open_s and s + 10 < end_s}
 
 
 def test_a_piece_keeps_its_slot_however_much_waits_for_idle_time_at_both_ends() -> None:

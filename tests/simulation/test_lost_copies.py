@@ -15,9 +15,13 @@ from overfly.model.fleets import fleet
 from overfly.model.future import spawn
 from overfly.simulation.machine import Machine
 from overfly.simulation.terrestrial import Terrestrial
+from overfly.workloads.workload import Submission
 from tests.pieces import cut
+from tests.simulation.reading import reader
 from tests.simulation.stage import Stage, chain, job
 from tests.simulation.test_readiness import is_ready, until_ready
+from tests.swarm.fleets import ALL_SHAPES
+from tests.swarm.trial import Trial
 
 HOUR_S = 3600
 Loses = Callable[[str, str, msg.Message], bool]
@@ -35,6 +39,12 @@ def lost(monkeypatch: pytest.MonkeyPatch) -> list[Loses]:
 
     monkeypatch.setattr(Terrestrial, "tell", tell_or_lose)
     return rules
+
+
+class Playing(Stage):
+    """A stage for a workload with times of its own."""
+
+    __init__ = Trial.__init__
 
 
 def products_at(stage: Stage, site: str) -> set[str]:
@@ -78,6 +88,26 @@ def test_lost_products_are_copied_again_though_data_without_slots_fills_the_line
     stage.strike("dropout", erased, for_s=300)
     stage.run(HOUR_S)
     assert all(sum(key in products_at(stage, site) for site in sites) >= 2 for key in keys)
+
+
+def test_lost_products_take_the_slots_of_jobs_that_have_booked_the_lines_for_hours(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Urgent jobs read the products, and are admitted just before the loss."""
+    monkeypatch.setitem(ALL_SHAPES, "narrow", ALL_SHAPES["ground"]._replace(backhaul_mbps=20))
+    keys, terms = [f"j{i}" for i in range(10)], {"priority": "urgent", "deadline_s": 4 * HOUR_S}
+    jobs = [job(key, ("cap", "capture"), size_mb=600, lon=97 * i % 340 - 170) for i, key in enumerate(keys)]
+    readers = [reader(*(keys * 2)[i % 10 :][:3], key=f"r{i}", **terms) for i in range(50)]
+    workload = [Submission(200, it) for it in jobs] + [Submission(2 * HOUR_S, it) for it in readers]
+    stage = Playing(tmp_path, "narrow", workload)
+    stage.run(2 * HOUR_S + 120)
+    erased, *others = sorted(stage.world.fleet.sites, key=lambda site: -len(products_at(stage, site)))
+    stage.strike("dropout", erased, for_s=3 * HOUR_S)
+    stage.run(1.5 * HOUR_S)
+    assert all(sum(key in products_at(stage, site) for site in others) >= 2 for key in keys)
+    taken = stage.all("failure", kind="link_taken")
+    assert taken and all(erased in it["about"] for it in taken)
+    assert stage.keeps_every_promise().figures["failed"] == 0
 
 
 def test_a_copy_is_waited_for_as_long_as_its_bytes_keep_coming(

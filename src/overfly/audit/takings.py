@@ -6,10 +6,13 @@ Link time was taken if the job had data to send, and a peer then stored or decli
 before the contact ended. Only a fault of the contact, or a release of that data, may have kept it from crossing.
 
 Time on a line was taken if the job had data to send, and the product of `by` then crossed that line, out of the node
-or into its peer. That product must have been left with one working site, by a fault that the event names.
+or into its peer, unless it was removed or another fault struck a site. That product must have been left with one
+working site, by a fault that the event names.
 
 `causes.py` then asks whether a fault lay behind the first two.
 """
+
+import math
 
 from overfly.audit.context import Audit
 from overfly.audit.dependencies import Dependencies
@@ -17,6 +20,7 @@ from overfly.audit.events import Booked, Delivered, Failure, Output, Released, S
 from overfly.audit.holdings import Part, trace_outputs
 from overfly.audit.job_log import JobLog
 from overfly.audit.outages import TROUBLES
+from overfly.audit.removals import removable_s
 from overfly.audit.tolerance import SKEW_S
 
 ROOM_TAKEN = "room_taken"
@@ -70,9 +74,8 @@ def _line_objection(audit: Audit, by: JobLog | None, failure: Failure) -> str | 
         piece.t >= from_s and (piece.source == failure.node or piece.node == failure.peer)
         for piece in by.all(Stored)
     )
-    # A site that comes back with its copy, or a new fault of a site, may have ended the crossing.
-    faults = (outage for _, outage in audit.outages.causes(audit.fleet.sites, audit.record.end_s))
-    is_cut_short = any(from_s <= (o.struck_s if o.kind == "dropout" else o.end_s) for o in faults)
+    faults = audit.outages.causes(audit.fleet.sites, audit.record.end_s)
+    is_cut_short = removable_s(audit, by) < math.inf or any(from_s <= o.struck_s for _, o in faults)
     return None if has_crossed or is_cut_short else "names a job whose product did not then cross that line"
 
 

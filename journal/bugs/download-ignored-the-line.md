@@ -27,3 +27,8 @@ caller has gone, holds up no later one (`test_a_download_that_goes_wrong_holds_u
 **What that cost.** A repeated try gains nothing from the tries before it, so a client whose timeout stays under the line's time never gets the product
 at that site. The Python client makes its timeout four times as long after each round of tries, and so takes longer to notice a site that freezes meanwhile
 (`test_a_client_comes_to_wait_for_as_long_as_the_line_needs_in_one_try`).
+
+**A false alarm.** In a simulated flood, the check found a download of 8,724 MB that had 3,183 MB too little time on its line. That record is gone, but a small fleet
+shows the same. A download keeps the time that it has had on the line when its site gives up and asks again, and `relayed` gave the time of the last request as its start.
+So the line was right and the log was wrong. The sender now says when it queued the bytes
+(`test_a_download_that_is_asked_for_again_is_logged_with_all_of_its_time_on_the_line`).

@@ -75,6 +75,7 @@
 | [one product at a time](one-product-at-a-time.md) | each lost message held up the repair of all other products |
 | [no copy over a slow network](no-copy-over-a-slow-network.md) | heartbeats waited behind a product, so its fetch was cancelled |
 | [lost products behind new jobs](lost-products-behind-new-jobs.md) | an erased site waited for hours while the lines were busy |
+| [lost products behind admitted jobs](lost-products-behind-admitted-jobs.md) | the lines were booked for hours before the site was lost |
 | [deleted on a bad read](deleted-on-a-bad-read.md) | read errors, one wrong part or a wrong checksum destroyed products |
 | [the clearest capture had one holder](clearest-capture-had-one-holder.md) | a job that could settle lost its best, and deleted the rest |
 | [a saved capture that was never used](saved-capture-never-used.md) | an attempt that was back was revived only to win time |

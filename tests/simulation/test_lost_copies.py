@@ -90,18 +90,22 @@ def test_lost_products_are_copied_again_though_data_without_slots_fills_the_line
     assert all(sum(key in products_at(stage, site) for site in sites) >= 2 for key in keys)
 
 
-def test_lost_products_take_the_slots_of_jobs_that_have_booked_the_lines_for_hours(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """Urgent jobs read the products, and are admitted just before the loss."""
+def with_booked_lines(folder: Path, monkeypatch: pytest.MonkeyPatch) -> tuple[Stage, list[str], list[str]]:
+    """Have urgent readers book the lines for hours. Return the products, and the sites with the fullest first."""
     monkeypatch.setitem(ALL_SHAPES, "narrow", ALL_SHAPES["ground"]._replace(backhaul_mbps=20))
     keys, terms = [f"j{i}" for i in range(10)], {"priority": "urgent", "deadline_s": 4 * HOUR_S}
     jobs = [job(key, ("cap", "capture"), size_mb=600, lon=97 * i % 340 - 170) for i, key in enumerate(keys)]
     readers = [reader(*(keys * 2)[i % 10 :][:3], key=f"r{i}", **terms) for i in range(50)]
     workload = [Submission(200, it) for it in jobs] + [Submission(2 * HOUR_S, it) for it in readers]
-    stage = Playing(tmp_path, "narrow", workload)
+    stage = Playing(folder, "narrow", workload)
     stage.run(2 * HOUR_S + 120)
-    erased, *others = sorted(stage.world.fleet.sites, key=lambda site: -len(products_at(stage, site)))
+    return stage, keys, sorted(stage.world.fleet.sites, key=lambda site: -len(products_at(stage, site)))
+
+
+def test_lost_products_take_the_slots_of_jobs_that_have_booked_the_lines_for_hours(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage, keys, (erased, *others) = with_booked_lines(tmp_path, monkeypatch)
     stage.strike("dropout", erased, for_s=3 * HOUR_S)
     stage.run(1.5 * HOUR_S)
     assert all(sum(key in products_at(stage, site) for site in others) >= 2 for key in keys)

@@ -256,11 +256,11 @@ def test_the_default_quota_leaves_other_analysts_half_of_the_storage(
 
 def test_analysts_share_the_planners_and_an_urgent_job_passes_its_own_analysts_queue(tmp_path: Path) -> None:
     stage, busy = Services(tmp_path, policy="queue.min_workers = 14"), Counter[str]()
-    begun = set[str]()
+    begun: list[tuple[float, str]] = []
 
     def delay_s(asked: PlanRequest) -> float:
         busy.update(asked.job.key[0])
-        begun.add(asked.job.key)
+        begun.append((stage.world.timeline.now_s, asked.job.key))
         return 60
 
     stage.world.machines[stage.leader()].planners._delay_s = delay_s
@@ -272,4 +272,7 @@ def test_analysts_share_the_planners_and_an_urgent_job_passes_its_own_analysts_q
     stage.run(20)
     assert busy == {"e": 12, "a": 2}
     assert outcomes(stage.hear(urgent)) == {201: 1}
-    assert sum(key.startswith("e") for key in begun) <= 24
+    # The workers that finish together with the urgent job's take their next plans in that same second.
+    planned_s = max(at_s for at_s, key in begun if key.startswith("urgent")) + 60
+    assert sum(key.startswith("e") and at_s < planned_s - 1 for at_s, key in begun) < 40
+    assert len({key for _, key in begun if key.startswith("e")}) <= 24

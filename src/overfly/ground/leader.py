@@ -75,7 +75,8 @@ class Leader:
         self._turned_away.add(request.turned_away_s, now_s, retry_s)
         if crowded_s := self._turned_away.wait(mark, now_s):
             self._turned_away.add({mark: crowded_s}, now_s, retry_s)  # Its client is still trying.
-        return crowded_s
+        # The wait ends when the site received this try, and not when that has reached the leader.
+        return max(request.turned_away_s.get(mark, 0), crowded_s - max(0, now_s - request.received_s))
 
     async def _admit(self, request: msg.Admit) -> Answer:
         answering = self.sequencer.submissions.answer(request, self._crowded_s(request))

@@ -95,3 +95,23 @@ Four new tests on real processes had races. Only the first was seen to fail, in 
 | an operator sees hosts die | Outages from the host's late start could still be open when it was killed. And the console's ten tries could end before the new leader served. | It waits for both. |
 | shared tiles | An order could be delivered before it was cancelled. | It is cancelled at once. That narrows the race, and does not close it. |
 | an expedited order | Its clients gave up after 30 s. | They have the tests' usual patience. |
+
+## The changes from `32451362` to `4672dc32`
+
+A third review (model-run) read these.
+
+**`link_taken` on a line.** Promise 5 lets a replacing copy take booked link time. It speaks of contacts, and a line is read as one. The rule passed three records without a true cause, and now refuses each:
+
+- The job had booked no slot between those stations, or none that was due.
+- The named fault had taken no copy, as with a pause that had long been over.
+- The product never crossed that line. Any later fault at a site excused that, and so did the named fault itself if it was recent.
+
+Seven doctored records in `audit/test_ground.py` passed the old rule. All 146 real events of five simulations pass the new one. One of those runs met the known issue of a site that comes back empty.
+The rule still cannot see whether the line had idle time, or which turns a copy had, since the record has neither.
+
+| test | verdict |
+|---|---|
+| the upgrade under load makes mosaics | Its assertions, seed and faults are the same. Its steps' times and sizes differ, and no product of one rectified tile now crosses the upgrade. |
+| the search for etcd's leader | As strict. It goes on only when etcd says that it has no leader, and now has a deadline. |
+| an urgent job passes its analyst's queue | `cb443151` left out the last 5.6 s before the answer, and kept the bound of 40 for a count of 34. It now leaves out one second, and the bound is 38. The bound on jobs stays, so the row above is closed. |
+| the fault check's timer for `Overfly-Waited` | Right, and `capture-terms` is unchanged. The client counted its own writing of the history as a wait. It still counts the encoding of its first batch, which can only raise a false alarm. Seed 9408 sent no such header, and `78df91eb` is its fix. |

@@ -151,6 +151,24 @@ def test_a_line_that_is_full_of_a_job_under_way_excuses_no_wait_for_a_second_cop
     assert Rule.GROUND_COPIES in draft.verdict().counts
 
 
+NO_SLOT = "names no slot that the job had booked on that line"
+
+
+def objections_to_a_taking(draft: Draft, flaw: dict[str, object]) -> list[str]:
+    """Have the job `k` lose its slot from alpha to gamma at 3,000 s, to the product of `j`, and then fail."""
+    with_ground(draft)
+    draft.workload.append({"at": 10, "job": draft.job | {"key": "k"}})
+    spans = {"alpha": [2000, 9500], "gamma": [2900, 9500]}
+    draft.log(10.5, "alpha", "booked", job="k", nodes=[*spans], spans=spans)
+    for node in spans:
+        draft.stored(2000, node, "cap", WORKER, job="k")
+    draft.log(10_000, "alpha", "failed", job="k", reason="")
+    taken = {"kind": "link_taken", "about": ["beta"], "jobs": ["k"], "by": "j", "peer": "gamma"}
+    draft.log(3000, "alpha", "failure", start=2990, **taken)
+    draft.events[-1] |= flaw
+    return [str(v) for v in draft.verdict().violations if v.rule == Rule.FAILED and "job k" in str(v)]
+
+
 @pytest.mark.parametrize(
     ("flaw", "objection"),
     [
@@ -160,23 +178,41 @@ def test_a_line_that_is_full_of_a_job_under_way_excuses_no_wait_for_a_second_cop
         ({"about": ["gamma"]}, "names no fault that had left the other job's product at one site"),
         ({"t": 9000}, "names no fault that had left the other job's product at one site"),
         ({"node": "gamma", "peer": "alpha"}, "names a job whose product did not then cross that line"),
+        ({"peer": "beta"}, NO_SLOT),
+        ({"peer": "alpha"}, NO_SLOT),
+        ({"start": 2000}, NO_SLOT),
+        ({"start": 3500}, NO_SLOT),
     ],
 )
 def test_time_on_a_line_is_taken_only_by_a_product_that_a_fault_has_left_at_one_site(
     draft: Draft, flaw: dict[str, object], objection: str | None
 ) -> None:
-    with_ground(draft)
     draft.fault(1000, "dropout", "beta", 10)
     draft.stored(3100, "beta", "mask", "alpha")
-    draft.workload.append({"at": 10, "job": draft.job | {"key": "k"}})
-    for node in ("alpha", "gamma"):
-        draft.stored(2000, node, "cap", WORKER, job="k")
-    draft.log(10_000, "alpha", "failed", job="k", reason="")
-    taken = {"kind": "link_taken", "about": ["beta"], "jobs": ["k"], "by": "j", "peer": "gamma", "start": 0}
-    draft.log(3000, "alpha", "failure", **taken)
-    draft.events[-1] |= flaw
-    said = [str(v) for v in draft.verdict().violations if v.rule == Rule.FAILED and "job k" in str(v)]
+    said = objections_to_a_taking(draft, flaw)
     assert [objection in message for message in said] == [True] if objection else not said
+
+
+@pytest.mark.parametrize(
+    ("erased_s", "paused_s", "is_excused"), [(1000, 3050, True), (1000, 5000, False), (2900, None, False)]
+)
+def test_only_another_fault_before_the_copy_came_excuses_one_that_did_not_cross_that_line(
+    draft: Draft, erased_s: float, paused_s: float | None, is_excused: bool
+) -> None:
+    draft.fault(erased_s, "dropout", "beta", 10)
+    draft.stored(3100, "beta", "mask", "alpha")
+    if paused_s:
+        draft.fault(paused_s, "pause", "gamma", 10)
+    said = objections_to_a_taking(draft, {"node": "gamma", "peer": "alpha"})
+    assert ["did not then cross" in message for message in said] == [True] * (not is_excused)
+
+
+def test_a_fault_that_took_no_copy_is_no_cause_for_taking_a_line(draft: Draft) -> None:
+    draft.fault(1000, "pause", "beta", 10)
+    draft.piece(1500, "beta", "released", "mask")
+    draft.stored(3100, "beta", "mask", "alpha")
+    (said,) = objections_to_a_taking(draft, {})
+    assert "names no fault that had left" in said
 
 
 def test_a_download_shares_the_lines_too(draft: Draft) -> None:

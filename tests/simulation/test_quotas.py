@@ -273,6 +273,6 @@ def test_analysts_share_the_planners_and_an_urgent_job_passes_its_own_analysts_q
     assert busy == {"e": 12, "a": 2}
     assert outcomes(stage.hear(urgent)) == {201: 1}
     # The workers that finish together with the urgent job's take their next plans in that same second.
-    planned_s = max(at_s for at_s, key in begun if key.startswith("urgent")) + 60
-    assert sum(key.startswith("e") and at_s < planned_s - 1 for at_s, key in begun) < 40
+    answered_s = stage.world.timeline.now_s
+    assert sum(key.startswith("e") and at_s < answered_s - 1 for at_s, key in begun) < 38
     assert len({key for _, key in begun if key.startswith("e")}) <= 24

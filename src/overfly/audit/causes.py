@@ -26,7 +26,7 @@ from overfly.audit.dependencies import Dependencies, relied_on
 from overfly.audit.events import Failure, Ordered, Replanned, Stored, Uploaded
 from overfly.audit.job_log import JobLog
 from overfly.audit.orbit_changes import ORBIT_CHANGED, orbit_objection
-from overfly.audit.outages import TROUBLES, Outage
+from overfly.audit.outages import TAKE_COPIES, TROUBLES, Outage
 from overfly.audit.overruns import lagged_before
 from overfly.audit.takings import LINK_TAKEN, TAKINGS, is_on_a_line
 from overfly.audit.tolerance import SKEW_S
@@ -38,7 +38,6 @@ from overfly.model.jobs.job import CAPTURE, DOWNLINK, PRODUCT
 CHANGES = {ORBIT_CHANGED: orbit_objection, PASS_DENIED: denial_objection}
 SPECIFIC = KINDS | {*CHANGES, *TAKINGS}
 UNREADABLE = "input_unreadable"
-_TAKE_COPIES = "dropout", "rollback", "damage", "corrupt"
 NO_FAULT = "names no node that had had a fault"
 
 
@@ -123,7 +122,7 @@ def was_out_of_reach(audit: Audit, source: JobLog, failure: Failure) -> bool:
         return is_troubled or any(event.t <= failure.t + SKEW_S for event in source.all(Uploaded))
     keepers = audit.stations.intersection(piece.node for piece in source.all(Stored))
     return any(
-        node in keepers and outage.kind in _TAKE_COPIES and outage.end_s >= source.accepted_s
+        node in keepers and outage.kind in TAKE_COPIES and outage.end_s >= source.accepted_s
         for node, outage in named_faults(audit, failure)
     )
 

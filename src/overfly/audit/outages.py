@@ -17,6 +17,7 @@ KILLS = frozenset({"reboot", "dropout", "rollback", "damage"})
 STOPS = KILLS | {"pause"}
 NO_CONTACT = STOPS | {"blackout"}
 ONE_SHOT = frozenset({"miss", "corrupt"})
+TAKE_COPIES = frozenset({"dropout", "rollback", "damage", "corrupt"})
 DELAYS = frozenset({"lag", "shard"})
 """These may cost a job time, and nothing else."""
 DISTURBANCES = DELAYS | {"noise"}

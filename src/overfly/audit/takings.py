@@ -5,9 +5,9 @@ Room was taken if the job `by` had data in a store that was too small for all th
 Link time was taken if the job had data to send, and a peer then stored or declined data of `by` from that node
 before the contact ended. Only a fault of the contact, or a release of that data, may have kept it from crossing.
 
-Time on a line was taken if the job had data to send, and the product of `by` then crossed that line, out of the node
-or into its peer, unless it was removed or another fault struck a site. That product must have been left with one
-working site, by a fault that the event names.
+Time on a line was taken if the job had data to send in a slot that was due, by a plan that used both stations then.
+A fault that the event names must have left the product of `by` with one working site. That product must then have
+crossed the line, out of the node or into its peer, unless it was removed or another fault struck a site first.
 
 `causes.py` then asks whether a fault lay behind the first two.
 """
@@ -19,7 +19,7 @@ from overfly.audit.dependencies import Dependencies
 from overfly.audit.events import Booked, Delivered, Failure, Output, Released, SpareDeclined, Stored
 from overfly.audit.holdings import Part, trace_outputs
 from overfly.audit.job_log import JobLog
-from overfly.audit.outages import TROUBLES
+from overfly.audit.outages import TAKE_COPIES, TROUBLES, Outage
 from overfly.audit.removals import removable_s
 from overfly.audit.tolerance import SKEW_S
 
@@ -46,6 +46,8 @@ def link_objection(audit: Audit, log: JobLog, failure: Failure) -> str | None:
     if not Dependencies(audit, log).held(node, at_s):
         return "names a contact over which the job had nothing to send just then"
     if is_on_a_line(audit, failure):
+        if not _had_slot(audit, log, failure):
+            return "names no slot that the job had booked on that line"
         return _line_objection(audit, other, failure)
     contact = audit.contact_from.get((node, failure.peer, failure.start))
     if contact is None or not contact.start_s - SKEW_S <= at_s <= contact.end_s + audit.tolerance.act_s:
@@ -62,37 +64,65 @@ def is_on_a_line(audit: Audit, failure: Failure) -> bool:
     return failure.kind == LINK_TAKEN and audit.fleet.ground is not None and audit.stations.issuperset(ends)
 
 
+def _had_slot(audit: Audit, log: JobLog, failure: Failure) -> bool:
+    """A command may outlive its plan, so any plan so far will do."""
+    start_s, ends = failure.start, {failure.node, failure.peer or ""}
+    if start_s is None or start_s > failure.t + audit.tolerance.store_s or len(ends) < 2:
+        return False
+
+    def uses(plan: Booked, node: str) -> bool:
+        spans = dict.fromkeys(plan.nodes, (plan.t, math.inf)) if plan.spans is None else plan.spans
+        from_s, until_s = spans.get(node, (math.inf, -math.inf))
+        return from_s - SKEW_S <= start_s <= until_s + SKEW_S
+
+    plans = (plan for plan in log.all(Booked) if plan.t <= failure.t + SKEW_S)
+    return any(all(uses(plan, node) for node in ends) for plan in plans)
+
+
 def _line_objection(audit: Audit, by: JobLog | None, failure: Failure) -> str | None:
     if by is None or by.job is None or by.accepted_s > failure.t + SKEW_S:
         return "names no job that had a product"
     product = Output(by.job.product, by.all(Delivered)[0].attempts.get(by.job.product, 0))
     trace = trace_outputs(audit.without_verdict(), by, audit.sizes_mb(by.job)).get(product)
     from_s = failure.t - audit.tolerance.recovery_s
-    if not any(_was_left_alone(audit, part, failure, from_s) for part in (trace.parts if trace else ())):
+    parts = [part for part in (trace.parts if trace else ()) if _was_left_alone(audit, part, failure, from_s)]
+    if not parts:
         return "names no fault that had left the other job's product at one site"
-    has_crossed = any(
-        piece.t >= from_s and (piece.source == failure.node or piece.node == failure.peer)
-        for piece in by.all(Stored)
+    copies = [it for it in by.all(Stored) if it.t >= from_s and Output(it.step, it.attempt) == product]
+    if any(copy.source == failure.node or copy.node == failure.peer for copy in copies):
+        return None
+    copied_s = max((copy.t for copy in copies if copy.t > failure.t), default=audit.record.end_s)
+    faults = audit.outages.causes(audit.fleet.sites, copied_s)
+    named = audit.outages.causes(failure.about, failure.t)
+    took = (fault for fault in named if any(_took(*fault, part, from_s) for part in parts))
+    first = min(took, key=lambda fault: fault[1].struck_s)
+    is_cut_short = removable_s(audit, by) <= copied_s or any(
+        from_s <= outage.struck_s and (node, outage) != first for node, outage in faults
     )
-    faults = audit.outages.causes(audit.fleet.sites, audit.record.end_s)
-    is_cut_short = removable_s(audit, by) < math.inf or any(from_s <= o.struck_s for _, o in faults)
-    return None if has_crossed or is_cut_short else "names a job whose product did not then cross that line"
+    return None if is_cut_short else "names a job whose product did not then cross that line"
 
 
 def _was_left_alone(audit: Audit, part: Part, failure: Failure, from_s: float) -> bool:
-    """Return whether at most one site had `part` and worked from `from_s` on, since a named fault had struck a copy."""
-    copies = [holding for holding in part.holdings if holding.node in audit.fleet.sites]
+    """Return whether at most one site had `part` and worked from `from_s` on, since a named fault had taken a copy."""
     sound = {
         h.node
-        for h in copies
-        if h.from_s <= from_s and failure.t < h.until_s
+        for h in part.holdings
+        if h.node in audit.fleet.sites and h.from_s <= from_s and failure.t < h.until_s
         if not audit.outages.during(h.node, from_s, failure.t, TROUBLES)
     }
-    return len(sound) <= 1 and any(
-        h.node == node and outage.struck_s <= h.until_s + SKEW_S and h.from_s <= outage.end_s
-        for node, outage in audit.outages.causes(failure.about, failure.t)
-        for h in copies
+    faults = audit.outages.causes(set(failure.about) & set(audit.fleet.sites), failure.t)
+    return len(sound) <= 1 and any(_took(node, outage, part, from_s) for node, outage in faults)
+
+
+def _took(node: str, outage: Outage, part: Part, from_s: float) -> bool:
+    """Return whether `outage` can have destroyed the node's copy of `part`, or kept it out of reach after `from_s`."""
+    struck = (
+        h
+        for h in part.holdings
+        if h.node == node and outage.struck_s <= h.until_s + SKEW_S and h.from_s <= outage.end_s
     )
+    is_out = outage.kind in TROUBLES and outage.end_s >= from_s
+    return any(is_out or (h.end == "destroyed" and outage.kind in TAKE_COPIES) for h in struck)
 
 
 def _was_spare_sent(audit: Audit, by: JobLog, failure: Failure, until_s: float) -> bool:

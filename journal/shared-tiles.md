@@ -17,6 +17,8 @@ the cells of a world grid took a day in daylight from a p95 of 251 minutes to 14
 | When does a cell's product go? | With the end of its last order. One whose clerk was lost is left to the fleet's expiry. | |
 | What if a cell is refused, or fails? | The order falls back on its own captures, or fails with the cell's reason. | |
 | Orders with a limit on cloud? | They never share. | A cell that is clear enough as a whole may hide all of a small order. |
+| Parts of under 4,096 pixels at their resolution? | The desk does not share them, and they make no crowd. Their own captures have that many however small they are. `--pool` in a run still shares them: at the default `byte_scale` that is most orders, and the run is there to measure the queues. | Cut from a cell, a plot of 100 m had one pixel. To enlarge it would state a resolution that it lacks. |
+| What is a shared part's cloud? | What the mask cut out of its own ground in each cell, which includes the mask's margin of a pixel. | The cell's figure was off by over 25 points for 4 parts of 36. |
 
 ## What was measured
 

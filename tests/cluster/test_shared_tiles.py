@@ -19,6 +19,8 @@ from tests.simulation.reading import reader
 FIELD = shapely.Point(23.03, 37.9).buffer(0.02)
 NEXT_FIELD = shapely.Point(23.04, 37.9).buffer(0.02)
 POLICY = "[policy.pool]", "repeats = 1", "span_s = 86400", "hold_s = 7200"
+SCALE = "byte_scale = 100"
+"""At this, a field has enough pixels to share."""
 
 
 def admitted(client: Client, recipe: str, area: shapely.Polygon, given: Terms) -> tuple[str, list[str]]:
@@ -30,7 +32,7 @@ def admitted(client: Client, recipe: str, area: shapely.Polygon, given: Terms) -
 
 
 def test_customers_share_cells_but_see_only_their_own_ground_through_a_lost_leader(tmp_path: Path) -> None:
-    path = three_site_fleet(tmp_path, "[ground]", "speedup = 10", "backhaul_mbps = 1000", *POLICY)
+    path = three_site_fleet(tmp_path, SCALE, "[ground]", "speedup = 10", "backhaul_mbps = 1000", *POLICY)
     path.write_text(path.read_text().replace("control = true", "control = true, processors = 2"))
     with up(path, data := tmp_path / "data") as fleet, connect(data) as operator:
         names = "ada", "bob", "cyd"

@@ -97,3 +97,16 @@ async def test_cells_go_with_their_last_part_and_an_order_can_have_its_own_captu
     assert [progress.order_key_of(job.key) for job in world.merging] == ["c", "d"]
     first, second = ({step.job for step in job.product_steps} for job in world.merging)
     assert first == second == world.discarded
+
+
+@pytest.mark.parametrize(("tile_mb", "shares"), [(2.5, False), (3, True)])
+@played
+async def test_a_part_shares_only_if_cells_give_it_the_fewest_pixels(tile_mb: float, shares: bool) -> None:
+    """At 10 m for 3,000 MB, a tile of 2.87 MB has 4,096 pixels."""
+    world = MergingWorld()
+    for key, owner in zip("abc", ("ada", "ada", "bob"), strict=True):
+        await world.place(key, owner, tile_mb=tile_mb)
+        await world.play(300)
+    await world.play(30_000)
+    assert [order.status for order in world.books.all(Order)] == ["delivered"] * 3
+    assert bool(world.merging) == shares

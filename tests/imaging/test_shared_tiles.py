@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 import shapely
 
+from overfly.imaging.camera import window_of
 from overfly.imaging.change_bands import LEAST_MARKED, UNCHANGED
 from overfly.imaging.footprints import ground_of
 from overfly.imaging.imager import Imager
@@ -21,9 +22,11 @@ from tests.swarm.fleets import text_of
 TRIANGLE = (((11.28, 48.14), (11.4, 48.19), (11.24, 48.27)),)
 
 
-def products(tiles: list[Tile], recipe: str, baseline_s: float | None = None) -> tuple[bytes, bytes]:
+def products(
+    tiles: list[Tile], recipe: str, baseline_s: float | None = None, more: str = ""
+) -> tuple[bytes, bytes]:
     """Return an order's product from cells, and that of one job that captures the same cells."""
-    imager = Imager(parse_fleet(text_of("ground"), Path()))
+    imager = Imager(parse_fleet(text_of("ground") + more, Path()))
     taken, own = [], []
     for number, (cell, outline) in enumerate(cells_under(shape_of(job_over(tiles, recipe, Terms()))).items()):
         shot = Shot("s", cell.lat, cell.lon, 1000, 10 * number % 40, 70 * number, baseline_s=baseline_s)
@@ -79,3 +82,32 @@ def test_unchanged_ground_shows_no_change() -> None:
     change = read_product(products([Tile(23.01, 90.02)], "change", baseline_s=1000)[0])
     assert change.has_data.any()
     assert (abs(change.pixels[change.has_data][:, 3].astype(int) - UNCHANGED) < LEAST_MARKED).all()
+
+
+def plot(lon: float, lat: float, side_deg: float) -> Tile:
+    ring = shapely.box(lon, lat, lon + side_deg, lat + side_deg).exterior.coords[:-1]
+    return Tile(lat, lon, (tuple(ring),))
+
+
+@pytest.mark.parametrize("side_deg", [0.001, 0.005, 0.05])
+def test_it_holds_all_of_the_ordered_ground(side_deg: float) -> None:
+    for step in range(6):
+        tile = plot(23.01 + 0.0007 * step, 37.85 + 0.0011 * step, side_deg)
+        product, whole = products([tile], "mosaic")
+        ours, direct = read_product(product), read_product(whole)
+        assert shapely.box(*ours.grid.bounds.bbox).buffer(1e-8).contains(shapely.box(*window_of(tile).bbox))
+        top = round((ours.grid.lat - direct.grid.lat) / ours.grid.lat_per_row)
+        left = round((ours.grid.lon - direct.grid.lon) / ours.grid.lon_per_column)
+        assert (ours.words == direct.words[top : top + ours.grid.height, left : left + ours.grid.width]).all()
+
+
+@pytest.mark.parametrize("recipe", ["mosaic", "change"])
+def test_its_cloud_is_that_of_its_own_ground(recipe: str) -> None:
+    stated = []
+    for step in range(16):
+        tile = plot(0.01 + 0.04 * (step % 4), 0.01 + 0.04 * (step // 4), 0.03)
+        product, _ = products([tile], recipe, more="\n[weather]\ndark = false\n")
+        [shot] = describe(product).shots
+        assert shot.cloud_percent == pytest.approx(100 * (~read_product(product).has_data).mean(), abs=15)
+        stated.append(shot.cloud_percent)
+    assert max(stated) - min(stated) > 30

@@ -19,6 +19,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.future import Future, attempt
 from overfly.model.jobs.job import Job, JobRecord
 from overfly.model.timeouts import SILENT_WALL_S
+from overfly.orders.cells import is_coarser_from_cells
 from overfly.orders.pool import Pool
 
 _TRIES = 20
@@ -34,10 +35,10 @@ class DeskPool:
         self._window, self._tasks = asyncio.Semaphore(WINDOW), set[asyncio.Task[None]]()
 
     async def job_for(self, part: Job, who: Principal, now_s: float) -> Job:
+        if not self._pool or is_coarser_from_cells(part, self._ground.fleet.resolution_m):
+            return part
         customer = who.owner if who.quota else None
-        return (
-            await awaited(attempt(self._pool.job_for(part, now_s, now_s, customer))) if self._pool else part
-        )
+        return await awaited(attempt(self._pool.job_for(part, now_s, now_s, customer)))
 
     def release(self, key: str) -> None:
         if self._pool:

@@ -9,10 +9,11 @@ in a raster's counts, of which `raster.FULL_REFLECTANCE` make a reflectance of 1
 """
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from overfly.imaging.camera import Cloudiness, Earth
-from overfly.imaging.clipping import ordered_in_capture
+from overfly.imaging.clipping import ordered, ordered_in_capture
 from overfly.imaging.packed import band
 from overfly.imaging.raster import Raster, Words
 from overfly.imaging.windows import covered_by, part_of
@@ -58,8 +59,23 @@ def data_share(raster: Raster) -> float:
     """Return the share of the ordered ground for which a capture has data."""
     if (has_data := raster.has_data).all():
         return 1.0
-    ordered = ordered_in_capture(raster)
-    return int(np.count_nonzero(has_data & ordered)) / max(int(np.count_nonzero(ordered)), 1)
+    return _share(has_data, ordered_in_capture(raster))
+
+
+def masked_of_wanted(tile: Raster, earth: Earth) -> tuple[float, float]:
+    """Return `cloud_percent` and `data_share` for the `wanted` ground of a tile that has been masked and rectified.
+
+    Its cloud is gone by then, so what the mask has cut out counts.
+    """
+    [shot] = tile.shots
+    seen = wanted = ordered(tile.grid, [replace(shot, outline=shot.wanted)])
+    if shot.data_share is not None:
+        seen = wanted & (tile.has_data | earth.covers(tile.grid, shot.time_s))
+    return 100 * _share(~tile.has_data, seen), _share(seen, wanted)
+
+
+def _share(some: NDArray[np.bool_], among: NDArray[np.bool_]) -> float:
+    return int(np.count_nonzero(some & among)) / max(int(np.count_nonzero(among)), 1)
 
 
 def without(raster: Raster, cloud: NDArray[np.bool_]) -> Words:

@@ -21,7 +21,7 @@ from msgspec.structs import replace
 from overfly.imaging import conditions
 from overfly.imaging.camera import Earth, photograph, window_of
 from overfly.imaging.clipping import ordered, wholly_ordered
-from overfly.imaging.clouds import cloud_percent, data_share
+from overfly.imaging.clouds import cloud_percent, data_share, masked_of_wanted
 from overfly.imaging.cog import write_cog
 from overfly.imaging.encoding import decode, encode, is_capture, lineage_of, making_of
 from overfly.imaging.extent import extent_of
@@ -30,6 +30,7 @@ from overfly.imaging.grid import Grid, grid_over, union, wrap_lon
 from overfly.imaging.making import Making, making_after
 from overfly.imaging.operations import Context, mosaic, orthorectify
 from overfly.imaging.plug_ins import checked, limits_of
+from overfly.imaging.products_read import is_product
 from overfly.imaging.provenance import TileMaking
 from overfly.imaging.raster import (
     BANDS,
@@ -46,7 +47,7 @@ from overfly.imaging.raster import (
 from overfly.imaging.registry import BUILT_IN, find_operation, not_installed
 from overfly.imaging.streamed import StreamedCapture, stream_capture
 from overfly.imaging.terrain import Terrain
-from overfly.imaging.warp import windows
+from overfly.imaging.warp import window_around
 from overfly.model.errors import InputError, OverflyError, SceneUnreadable
 from overfly.model.fleets.fleet import Fleet, Yield
 from overfly.model.future import Future
@@ -203,8 +204,12 @@ class Imager:
         """Decode an input. A large capture's cloud was judged from a thumbnail, so it is measured here.
 
         Its real size may be a little under that which was planned. To measure a small one again changes nothing.
+        The cloud of a shared tile is measured again too, since only the ground that is wanted of it counts.
         """
         result = decode(data)
+        if is_product(data) and isinstance(result, Raster) and result.shots[0].wanted:
+            is_noted = result.shots[0].cloud_percent is not None
+            return _noting(result, *masked_of_wanted(result, self._earth)) if is_noted else result
         may_be_large = self._settings.is_large(2 * len(data) * self._settings.byte_scale / 1e6)
         if (
             may_be_large
@@ -258,9 +263,13 @@ class Imager:
 
 
 def _with_cloud_noted(capture: Raster, earth: Earth) -> Raster:
-    cloud, share = round(cloud_percent(capture, earth), 1), round(data_share(capture), 4)
-    shot = replace(capture.shots[0], cloud_percent=cloud, data_share=share if share < 1 else None)
-    return replace(capture, shots=(shot,))
+    return _noting(capture, cloud_percent(capture, earth), data_share(capture))
+
+
+def _noting(tile: Raster, cloud: float, share: float) -> Raster:
+    cloud, share = round(cloud, 1), round(share, 4)
+    shot = replace(tile.shots[0], cloud_percent=cloud, data_share=share if share < 1 else None)
+    return replace(tile, shots=(shot,))
 
 
 def _with_grains_noted(output: Raster, inputs: Sequence[Result]) -> Raster:
@@ -362,7 +371,7 @@ def _is_whole_tile(shots: Sequence[Shot]) -> bool:
 def _cropped_to_wanted(image: Layers) -> Layers:
     """Return an image as if only the `wanted` ground of each shot had been captured. No pixel is resampled."""
     shots = tuple(replace(it, outline=it.wanted or it.outline, wanted=()) for it in image.shots)
-    _, (top, bottom, left, right) = next(windows(image.grid, union([window_of(shot) for shot in shots])))
+    top, bottom, left, right = window_around(image.grid, union([window_of(shot) for shot in shots]))
     grid = image.grid.window(top, left, bottom - top, right - left)
     values = image.values[top:bottom, left:right]
     return replace(image, values=values, grid=replace(grid, lon=wrap_lon(grid.lon)), shots=shots)

@@ -13,6 +13,8 @@ from overfly.orbits.kernel import checked_kernel
 
 _ONE = 1 << 24
 """The length of one source pixel, in the fixed-point coordinates that `_warp` uses."""
+_SLACK = 1e-6
+"""An area that ends on a pixel's edge may be rounded to this many pixels past it."""
 Window = tuple[int, int, int, int]
 """A rectangle of the output image: its top, bottom, left and right, in pixels."""
 _Step = tuple[int, int]
@@ -51,6 +53,19 @@ def windows(grid: Grid, area: Bounds) -> Iterator[tuple[float, Window]]:
         right = (area.east + turn_deg - grid.lon) / grid.lon_per_column
         if right > 0 and left < grid.width and bottom > 0 and top < grid.height:
             yield turn_deg, (*_span(top, bottom, grid.height), *_span(left, right, grid.width))
+
+
+def window_around(grid: Grid, area: Bounds) -> Window:
+    """Return the fewest pixels of a north-up grid that hold all that it has of `area`."""
+
+    def outward(start: float, end: float, size: int) -> tuple[int, int]:
+        first = min(max(math.floor(start + _SLACK), 0), size - 1)
+        return first, min(max(math.ceil(end - _SLACK), first + 1), size)
+
+    turn_deg, _ = next(windows(grid, area))
+    top, bottom = ((lat - grid.lat) / grid.lat_per_row for lat in (area.north, area.south))
+    left, right = ((lon + turn_deg - grid.lon) / grid.lon_per_column for lon in (area.west, area.east))
+    return *outward(top, bottom, grid.height), *outward(left, right, grid.width)
 
 
 def _span(start: float, end: float, size: int) -> tuple[int, int]:

@@ -15,7 +15,7 @@ from shapely.geometry.base import BaseGeometry
 
 from overfly.imaging.camera import TILE_DEG, tile_bounds, window_of
 from overfly.imaging.footprints import ground_of
-from overfly.imaging.grid import KM_PER_DEG, MAX_ACROSS_KM, lon_stretch, union, wrap_lon
+from overfly.imaging.grid import KM_PER_DEG, MAX_ACROSS_KM, MIN_PIXELS, lon_stretch, union, wrap_lon
 from overfly.model.fleets.fleet import BUILT_IN_OPS
 from overfly.model.jobs.job import (
     CAPTURE,
@@ -29,6 +29,7 @@ from overfly.model.jobs.job import (
     Step,
 )
 from overfly.model.jobs.job_format import MAX_STEPS, MAX_VALUES, check_outline
+from overfly.orders.recipes import TILE_MB, recipe_of
 
 PITCH_DEG = 0.18
 """The distance between two rows, and at most that between two cells of a row. Cells overlap, as an order's tiles do."""
@@ -114,6 +115,17 @@ def shape_of(order: Job) -> Shape | None:
         and max(union([window_of(it) for it in captures]).sides_deg) * KM_PER_DEG <= MAX_ACROSS_KM
     )
     return Shape(captures, terms.pop(), later) if is_shareable else None
+
+
+def is_coarser_from_cells(order: Job, usual_m: Mapping[str, float]) -> bool:
+    """Return whether cells would give an order fewer than the `MIN_PIXELS` that its own captures give, however small.
+
+    `usual_m` has each recipe's resolution at `TILE_MB`.
+    """
+    if (shape := shape_of(order)) is None or (recipe := recipe_of(order)) is None:
+        return False
+    pixel_deg = usual_m[recipe] * math.sqrt(TILE_MB / shape.tile_mb) / (1000 * KM_PER_DEG)
+    return union([window_of(it) for it in shape.captures]).ground < MIN_PIXELS * pixel_deg**2
 
 
 def cells_under(shape: Shape) -> dict[Cell, Outline] | None:

@@ -16,11 +16,11 @@ from tests.cluster.test_desk import assert_no_bugs, connect, kill, leader, terms
 from tests.cluster.test_up import up
 from tests.simulation.reading import reader
 
-FIELD = shapely.Point(23.03, 37.9).buffer(0.02)
-NEXT_FIELD = shapely.Point(23.04, 37.9).buffer(0.02)
+FIELD = shapely.Point(23.03, 37.9).buffer(0.06)
+NEXT_FIELD = shapely.Point(23.06, 37.9).buffer(0.06)
 POLICY = "[policy.pool]", "repeats = 1", "span_s = 86400", "hold_s = 7200"
 SCALE = "byte_scale = 100"
-"""At this, a field has enough pixels to share."""
+"""At this, even the `change` of a field has enough pixels to share."""
 
 
 def admitted(client: Client, recipe: str, area: shapely.Polygon, given: Terms) -> tuple[str, list[str]]:

@@ -22,10 +22,11 @@ def test_overlapping_orders_share_cells_and_each_gets_its_own_ground(tmp_path: P
     assert stage.cells_of("early-0") == stage.cells_of("far") == []
     for key, tile in (("a", HERE), ("b", BESIDE)):
         about = describe(stage.product(key))
-        half_pixel_deg = (about.bounds.east - about.bounds.west) / about.width / 2
-        assert about.bounds.bbox == pytest.approx(
-            tile_bounds(tile.lat, tile.lon).bbox, abs=1.1 * half_pixel_deg
-        )
+        shown, ordered = about.bounds, tile_bounds(tile.lat, tile.lon)
+        wide, tall = (shown.east - shown.west) / about.width, (shown.north - shown.south) / about.height
+        across = (ordered.west - shown.west) / wide, (shown.east - ordered.east) / wide
+        down = (shown.north - ordered.north) / tall, (ordered.south - shown.south) / tall
+        assert all(-1e-6 <= pixels_past < 1 for pixels_past in (*across, *down))
 
 
 def test_a_cell_outlives_the_order_that_first_asked_for_it(tmp_path: Path) -> None:

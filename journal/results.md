@@ -5,17 +5,18 @@ The methods are in [where the time goes](where-the-time-goes.md), [the benchmark
 
 | target | asked | measured | before |
 |---|---|---|---|
-| The main job's p95, in a whole quiet day on real processes | at most 65 min | 63.9, with 12 refused and none late or failed; the check held | 63.5 |
-| Its CPU | half | **9,161 s** | 9,205 s |
-| Its speed, with that p95 | 240 | **120.** Asked for 240, it ran at 197 with a p95 of 75. | 192, with 76 |
-| The sequencer's CPU for each job, at ten times | 10 ms | **31** | 39 and 43 |
-| Its ceiling | 80 jobs a second | **about 30** | 21 to 25 |
-| Admission after the mass failure, at speed 30 | half of the demand in any ten minutes | **17% in the worst ten,** and 32% in all | 0.3 to 5% in all |
-| An admission at real distances: at the leader's site; at a far one | 0.4 s; 0.7 s | **0.6; 1.05,** and 0.9; 1.3 with the worst leader | 3.2; 3.5 |
-| A status there, p50; p99 | 0.25 s; 0.5 s | 0.16 to **0.27**, by site; 0.29 to 0.42 | up to 0.40; 0.88 |
+| The main job's p95, in a whole quiet day on real processes | at most 65 min | 63.6, with 12 refused and none late or failed; the check held | 63.5 |
+| Its CPU | half | **9,014 s,** not in turn | 9,205 s |
+| Its speed, with that p95 | 240 | **120.** Asked for 240, it ran at 207 with a p95 of 72. | 192, with 76 |
+| A satellite's CPU for each job; the planners' | half; 43% less | **3% less; 8% less,** in that day | 532 ms; 129 ms |
+| The sequencer's CPU for each job, at ten times | 10 ms | **30** | 39 and 43 |
+| Its ceiling | 80 jobs a second | **29 at 86% of its core** | 21 to 25 |
+| Admission after the mass failure, at speed 30 | half of the demand in any ten minutes | **24% in the worst ten,** and 43% in all | 0.3 to 5% in all |
+| An admission at real distances: at the leader's site; at a far one | 0.4 s; 0.7 s | **0.43; 0.75** | 3.2; 3.5 |
+| A status there, p50; p99 | 0.25 s; 0.5 s | **0.26** at the worst site; 0.29 to 0.42, earlier | up to 0.40; 0.88 |
 | Three batches of 200 there | 15 s, with no 503 | 10.8 s, with none | over 120 s |
-| A killed leader's pause there | 4 s, with 3,000 jobs | **about 8 s** | 6.8 to 12.6, with 470 |
-| The rate under twice the load; under ten times | 90%; 80% | **not measured since admission was rebuilt** | 102%; a collapse |
+| A killed leader's pause: nearby; there | 3 s; 4 s | 2.9 to **3.7; 4.6 to 5.3,** in three runs each | 7; 10 to 13 |
+| The rate under twice the load; under ten times | 90%; 80% | 98%; 89%, with no election, on five cores | 102%; a collapse |
 | Extra plans for a slow tenth of Kestrel | 250 | **301** | 301 |
 | One contact with custody, in TLS | 5 Gbit/s | **3.9 to 4.05,** in three pairs | 1.1 |
 | A download; from a site that lacks the product | 8; 5 Gbit/s | 9.5 to 11.3; **4.7** to 5.0 | 3.9; 1.5 |
@@ -27,8 +28,12 @@ The methods are in [where the time goes](where-the-time-goes.md), [the benchmark
 | A large order's dry run | within 25% | not measured again | 201 min quoted and 204 real, but three other orders missed |
 | The fault check | holds | Four runs held, seed 7102 among them. **One at real distances broke a time limit** on catching up with changes. | 7102 broke once |
 | CI | passes, in 15 min | 14.1 to **16.9** min on a quiet machine. **None of four runs passed whole,** and the last failed one test by 1 MB of memory. | 20 min |
-| The README; the manual | 900; 20,000 words | 810; **21,300** | 799; 20,900 |
-| Shared tiles, counter-offers, the day in daylight, the operator's view, the month | | not begun | |
+| The README; the manual | 900; 20,000 words | 810; **21,800** | 799; 20,900 |
+| Refusals for capacity with an offer; offers admitted at once | 95%; 90% | 274 of 275 on paper; all, and 33 of 33 on real processes | 14% |
+| The flood's orders missed, with shared tiles | 2% | **9.2%, and the check failed.** It was not played to its end after the fixes. | 32% |
+| The worst dawn with shared tiles: p95; refused | 150 min and 0.5%, in a whole day | **about 259;** 1 of 1,511. It was stopped early, and is unchecked. | 94 refused |
+| The operator's view | everyday commands under 2 s on Kestrel | built. `status` takes 1.9 s on the tutorial's fleet. **Nothing was timed on Kestrel.** | |
+| The month | 30 days, checked and flat | **Eight days.** They found two bugs, and the check cannot yet judge the desk's jobs. | |
 
 # Results of release 0.3.0
 

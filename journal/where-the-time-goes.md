@@ -85,3 +85,49 @@ Machines do not finish a phase together here, since jobs come all day. So the fi
 - **Speed 240 fails at the sequencer.** Admission and commands then take 4.5 minutes in the mean and 26 at p99, while the host as a whole is half idle. The remedy is to give that one thread less to do.
 - **Half of the cost is the satellites',** which sleep 97% of the time and pay for waking on cold caches. Fewer wake-ups are the remedy there.
 - The API processes and etcd take 14% of the cost, and much of it goes by wall time: they took a quarter less in the shorter run.
+
+## After link shards, shares, packs and fewer wake-ups
+
+The question was whether those changes, measured one by one on busy cores, add up at full size. One borrowed machine of the same kind played `4dc6f1f0`. Both days passed the check.
+These runs were not in turn with the earlier ones, so a few per cent say nothing.
+
+| | speed 120 | asked for 240 |
+|---|--:|--:|
+| wall time, s | 809 | 483, at a mean speed of 207 |
+| all processor time, s | 8,939 | 7,975 |
+| all of it, spread over 32 cores, s | 279 | 249 |
+| the leader's site, s | 320 | 272 |
+| **wall time over the limit** | **2.5** | **1.8** |
+| p50 / p95 / p99 of a job's wait, min | 37.4 / **63.6** / 89.2 | 41.0 / **71.7** / 98.0 |
+| refused, late, failed | 12, 0, 0 | 16, 0, 0 |
+| a submission, typical; slowest 1%, wall ms | 62; 382 | 66; 2,333 |
+| satellites, s | 4,667 | 4,230 |
+| planners, s | 1,066 | 1,162 |
+| API processes, s | 923 | 677 |
+| shards, s | 418 | 396 |
+| etcd, s | 433 | 273 |
+| the leader's site: computing; sockets and files; waiting for a core; for a message, % | 36; 5; 3; 53 | 54; 6; 10; 29 |
+| admission and commands: half; 90%; last, min | 1.4; 3.4; 8.2 | 3.0; 8.0; 28.0 |
+
+**They do not add up.** At speed 120 the satellites fell by 4% and the planners by 10%, where their own measurements promised about 17% and 23%, and the shards rose by a quarter.
+Most of the satellites' gain comes only on a slowed clock. The phases and the tail are as above, to within a few minutes: nine in ten of the slowest 1% were repaired.
+
+On the stage at ten times, the sequencer takes 30 ms a job, as before. No duty has more than an eighth of that:
+
+| duty | ms a job |
+|---|--:|
+| the event loop, TLS and sockets | 3.7 |
+| reading and writing the shards' streams | 5.0 |
+| the planners' queue, requests and replicas | 3.2 |
+| the ledger | 2.6 |
+| heartbeats | 2.5 |
+| the records | 2.3 |
+| telemetry and the failure detector | 2.2 |
+| usage, quotas and passes | 2.0 |
+| all else | 6.7 |
+
+It answered up to 29 jobs a second at 86% of its core. The simulated sky could not go faster, so the ceiling is an estimate: about 33.
+After the mass failure it answered 459 of 1,077 jobs, and 57 of 234 in the worst ten minutes. A job then costs it 51 ms.
+
+**What stands in the way** is that both profiles are flat. Each part that was moved or batched had a tenth of the cost or less, and a batch of telemetry holds few messages at these rates.
+A third of 30 ms needs a sequencer that does nothing but book and write, with heartbeats, stores, passes and clients in another process. Half of a satellite's cost needs fewer bundles for a job, or compiled code.

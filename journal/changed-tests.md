@@ -115,3 +115,8 @@ The rule still cannot see whether the line had idle time, or which turns a copy 
 | the search for etcd's leader | As strict. It goes on only when etcd says that it has no leader, and now has a deadline. |
 | an urgent job passes its analyst's queue | `cb443151` left out the last 5.6 s before the answer, and kept the bound of 40 for a count of 34. It now leaves out one second, and the bound is 38. The bound on jobs stays, so the row above is closed. |
 | the fault check's timer for `Overfly-Waited` | Right, and `capture-terms` is unchanged. The client counted its own writing of the history as a wait. It still counts the encoding of its first batch, which can only raise a false alarm. Seed 9408 sent no such header, and `78df91eb` is its fix. |
+
+## Five flipped logs, and a site that starts late
+
+`test_past_the_limit_nothing_is_answered_until_the_loss_is_accepted[five flipped]` failed once in a whole run, because the damaged job survived. One site had started 12 s late, and had joined anew from a checkpoint that held the job intact.
+The test flipped the job only in the logs, so the sites were right. It now flips it in checkpoints too, and its assertions are unchanged. With a site made to join anew, the old form fails and the new one passes.

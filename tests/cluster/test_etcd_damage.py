@@ -193,6 +193,8 @@ def spoil(sites: Sites, name: str, how: str) -> None:
         sites.erase(name)
     elif how == "flipped":
         assert miswrite(sites, name, b"job/port-17", b"job/qort-17", "*.wal")
+        # A site that was slow to start has joined anew, and so has the job in a checkpoint too.
+        miswrite(sites, name, b"job/port-17", b"job/qort-17", "checkpoint")
     for path in files(sites, name, "*.wal"):
         if how == "log erased":
             shutil.rmtree(path.parent, ignore_errors=True)

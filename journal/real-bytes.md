@@ -77,3 +77,8 @@ Halving the window of unwritten pieces gave 225 and 226. Keeping 20 MB of free h
 The wrong guess was that the pieces were the cause. They add 35 to 57 MB to a busy station, as designed. But 162 MB of each node were the fork server's heap, and loading the kernels took 49 of those.
 Numba parses each cached kernel's intermediate code, and keeps it in case another kernel links it. Only the bare twins are ever linked, so `Kernel.compile` now drops it.
 Loading takes 15 MB, and every process that uses kernels is 34 MB smaller. The test is unchanged.
+
+## The full-size test sometimes takes ten minutes
+
+**This is open.** It was seen twice, and passed both times. After its reboot, the camera gives one spare piece to a satellite that is in no plan of the job. That satellite is not told of the job's end before it leaves the row of stations,
+and releases the piece an orbit later. Why the word does not reach it in time is not traced.

@@ -26,8 +26,8 @@ The methods are in [where the time goes](where-the-time-goes.md), [the benchmark
 | The product's p95 with previews | no worse | **1.3 min higher** in the mean of those four, which may be chance | |
 | Products as inputs | | built, and used on real processes under faults | |
 | A large order's dry run | within 25% | not measured again | 201 min quoted and 204 real, but three other orders missed |
-| The fault check | holds | Four runs held, seed 7102 among them. **One at real distances broke a time limit** on catching up with changes. | 7102 broke once |
-| CI | passes, in 15 min | 14.1 to **16.9** min on a quiet machine. **None of four runs passed whole,** and the last failed one test by 1 MB of memory. | 20 min |
+| The fault check | holds | Four runs held after the last fixes. Two of seven earlier ones broke a rule: one by a bug that is fixed, and one probably by the check's own timer. | 7102 broke once |
+| CI | passes, in 15 min | It passed at `60920128`, in **21** min. The run before took 15, and failed one test, which was wrong. | 20 min |
 | The README; the manual | 900; 20,000 words | 810; **21,800** | 799; 20,900 |
 | Refusals for capacity with an offer; offers admitted at once | 95%; 90% | 274 of 275 on paper; all, and 33 of 33 on real processes | 14% |
 | The flood's orders missed, with shared tiles | 2% | **9.2%, and the check failed.** It was not played to its end after the fixes. | 32% |

@@ -40,7 +40,7 @@ The gains are shares of what is left. The delay is the mean change in planned de
 I had expected most from stopping at a plan that is quick enough. But quick jobs already get little search, and first plans are only two fifths of the cost.
 
 With the first two rules, one simulated p95 went from 63.0 to 61.5 minutes on the public map, and another from 70.6 to 72.9 on map 7, with one refusal more. Ground control changed between
-those runs, and 520 jobs cannot resolve a minute. So it is not shown that p95 holds. The first three rules, which together would bring the saving to about 38%, are on the branch `planner-bounds`.
+those runs, and 520 jobs cannot resolve a minute. So it is not shown that p95 holds. The first three rules, which together would bring the saving to about 38%, are in the history, at `20ac1336`.
 They need whole days on three maps, and all seeded tests. The first two changed one of 46 seeds of the swarm.
 
 ## What lost, or was not built

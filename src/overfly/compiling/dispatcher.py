@@ -60,6 +60,15 @@ class Kernel(Cached):
     def __init__(self, function: Callable[..., object], **options: object) -> None:
         super().__init__(function, **options)
         self.bare = Cached(function, **options, no_cpython_wrapper=True)
+        self._first_entry_point: object = None
+
+    def only_entry_point(self) -> object:
+        """Return the machine code as a Python function, or None unless it has been compiled for just one signature."""
+        if len(self.overloads) != 1:
+            return None
+        if self._first_entry_point is None:
+            self._first_entry_point = self.compile(self.signatures[0])
+        return self._first_entry_point
 
     def compile(self, sig: Signature) -> Any:
         """Drop the intermediate code, which numba keeps for other kernels to link. They link only `bare`."""

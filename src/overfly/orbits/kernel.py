@@ -24,6 +24,23 @@ def checked_kernel(function: F) -> F:
     return cast(F, Kernel(function, error_model="python"))
 
 
+def lean_kernel(function: F) -> F:
+    """Compile a `checked_kernel` that makes and returns no array, and so need not count references to any.
+
+    Counting takes two atomic operations for each array in the arguments, at each call.
+    """
+    return cast(F, Kernel(function, error_model="python", _nrt=False))
+
+
 def inlined_kernel(function: F) -> F:
     """Compile a function as a part of each kernel that calls it."""
     return cast(F, Kernel(function, error_model="python", inline="always"))
+
+
+def direct(function: F) -> F:
+    """Return a kernel's machine code, for a hot loop that gives it the same types as every other caller does.
+
+    Python otherwise works out the types of all arguments at each call, which for nested tuples takes longer than most
+    kernels do. Until the kernel has been called, and if it has been given several sets of types, it is returned itself.
+    """
+    return cast(F, cast(Kernel, function).only_entry_point() or function)

@@ -16,7 +16,7 @@ from numba.cpython.unsafe.numbers import leading_zeros
 from numpy.typing import NDArray
 
 from overfly.contacts import energy
-from overfly.orbits.kernel import checked_kernel, inlined_kernel
+from overfly.orbits.kernel import checked_kernel, inlined_kernel, lean_kernel
 
 Ints = NDArray[np.int64]
 Rows = NDArray[np.int32]
@@ -117,7 +117,7 @@ def _bits(word: int, start_s: int, end_s: int) -> np.uint64:
     return (~np.uint64(0) >> np.uint64(BIN_S - high + low)) << np.uint64(low)
 
 
-@checked_kernel
+@lean_kernel
 def first_gap(busy: NDArray[np.uint64], resource: int, from_s: int, length_s: int, limit_s: int) -> int:
     """Return the earliest start from `from_s` at which `resource` is free for `length_s`, ending by `limit_s`.
 
@@ -135,7 +135,7 @@ def first_gap(busy: NDArray[np.uint64], resource: int, from_s: int, length_s: in
     return NEVER
 
 
-@checked_kernel
+@lean_kernel
 def first_gap_among(
     busy: NDArray[np.uint64], first: int, count: int, from_s: int, length_s: int, limit_s: int
 ) -> tuple[int, int]:
@@ -163,7 +163,7 @@ def _cells(first_bin: int, bins: int, start_s: int, end_s: int) -> tuple[int, in
     return first, max(first, min(end, bins)), max(end - bins, 0)
 
 
-@checked_kernel
+@lean_kernel
 def has_room(
     level: NDArray[np.int32], first_bin: int, resource: int, start_s: int, end_s: int, parts: int
 ) -> bool:
@@ -178,7 +178,7 @@ def has_room(
     return bool(most + parts <= FULL)
 
 
-@checked_kernel
+@lean_kernel
 def apply(timelines: Timelines, rows: Rows, sign: int) -> None:
     """Add the reservations if `sign` is 1, and remove them if it is -1."""
     busy, level, first_bin, bins = timelines.busy, timelines.level, timelines.first_bin, len(timelines.busy)
@@ -196,7 +196,7 @@ def apply(timelines: Timelines, rows: Rows, sign: int) -> None:
                 busy[cell(word, bins), resource] ^= _bits(word, start_s, end_s)
 
 
-@checked_kernel
+@lean_kernel
 def try_reserve(
     timelines: Timelines,
     resource: int,
@@ -237,7 +237,7 @@ def try_reserve_all(timelines: Timelines, rows: Rows) -> bool:
     return True
 
 
-@checked_kernel
+@lean_kernel
 def reserve_first_gap(
     timelines: Timelines, resource: int, from_s: int, length_s: int, limit_s: int, purpose: int, step: int
 ) -> int:
@@ -253,7 +253,7 @@ def reserve_first_gap(
     return start_s
 
 
-@checked_kernel
+@lean_kernel
 def undo(timelines: Timelines, mark: int) -> None:
     """Remove the trial reservations that were made since the undo log had `mark` rows."""
     apply(timelines, timelines.log[mark : timelines.log_length[0]], -1)

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from overfly.orbits.kernel import checked_kernel
+from overfly.orbits.kernel import checked_kernel, lean_kernel
 from overfly.planning.candidates.opportunities import BLOCK_BATCHES, Load, all_blocks, can_store, finish
 from overfly.planning.problem.objective import Objective, latency_cost
 from overfly.planning.problem.prices import Prices
@@ -43,7 +43,7 @@ class Quotas(NamedTuple):
     """For each such number, how many of its opportunities can be used."""
 
 
-@checked_kernel
+@lean_kernel
 def spread(
     net: Network,
     timelines: Timelines,
@@ -161,7 +161,7 @@ def choose(
     return gathered_s, paid
 
 
-@checked_kernel
+@lean_kernel
 def _sort_by_arrival(times_s: NDArray[np.int32], order: Ints) -> int:
     """Fill `order` with the indexes of `times_s` in order of time, leaving out NEVER, and return their count.
 

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from overfly.orbits.kernel import checked_kernel, inlined_kernel
+from overfly.orbits.kernel import checked_kernel, inlined_kernel, lean_kernel
 from overfly.planning.candidates.overflights import Overflights
 from overfly.planning.problem.objective import Objective
 from overfly.planning.problem.prices import Prices, priced_s
@@ -39,7 +39,7 @@ class Load(NamedTuple):
     """The storage that they need there."""
 
 
-@checked_kernel
+@lean_kernel
 def finish(
     net: Network,
     timelines: Timelines,

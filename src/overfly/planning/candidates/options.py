@@ -14,6 +14,7 @@ from typing import NamedTuple
 import numpy as np
 
 from overfly.model.jobs.artifact import Holders
+from overfly.orbits.kernel import direct
 from overfly.planning.candidates.camera_reserve import open_overflights
 from overfly.planning.candidates.opportunities import READY, Load, find_offloads, find_on_board, finish
 from overfly.planning.candidates.overflights import Overflights, Scene
@@ -252,7 +253,7 @@ def _offloads(tier: Tier, group: Group, tile: TilePipeline, limits_s: dict[Optio
         else:
             start_s = first_gap(tier.timelines.busy, camera, firsts_s[option.flight], capture_s, limit_s)
         for cut, (before_s, offload) in cuts.items():
-            made_s, cost = finish(*tier.context, node, start_s + capture_s, before_s, limit_s)
+            made_s, cost = direct(finish)(*tier.context, node, start_s + capture_s, before_s, limit_s)
             for other, ready_s, more in offload.targets({node: made_s}, limit_s):
                 found.append(Opportunity(ready_s, cost + more, option._replace(node=other, cut=cut)))
     return found
@@ -313,7 +314,7 @@ class _Offload:
         if not wanted or ready_s + self._work_s >= limit_s:
             return []
         arrive_by_s = min(limit_s - self._work_s, NEVER if tier.is_thorough else ready_s + policy.slack_s)
-        found = find_offloads(
+        found = direct(find_offloads)(
             self._net, self._timelines, problem.prices, tier.objective, problem.commanded_s,
             *problem.sources(holders, self._buffer_s), self._batches_mb, self.load, arrive_by_s, limit_s,
             wanted,

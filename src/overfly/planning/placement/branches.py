@@ -8,13 +8,14 @@ a few options are ever routed.
 import heapq
 import math
 import zlib
-from collections import Counter
 from collections.abc import Sequence
 from functools import cache, partial
+from itertools import count, repeat
 from typing import NamedTuple
 
 import numpy as np
 
+from overfly.orbits.kernel import Floats, direct
 from overfly.planning.candidates.arrivals import Estimates
 from overfly.planning.candidates.options import Group, Option
 from overfly.planning.candidates.overflights import apart_deg
@@ -35,15 +36,11 @@ _ESTIMATE_ERROR_S = 120
 _EARLY_FLIGHTS = 8
 
 
-class _Offer(NamedTuple):
-    """An entry in the queue of options."""
+_Offer = tuple[float, int, int]
+"""An entry in the queue of options: a score, the option's number, and for how many placed branches that score is exact.
 
-    score_s: float
-    first_row: int
-    """The option's first row in the estimates, which decides between equal scores."""
-    option: Option
-    is_exact_at: int = -1
-    """The score is not an estimate as long as this many branches have been scheduled."""
+The last is -1 for an estimate.
+"""
 
 
 class PlacedBranch(NamedTuple):
@@ -63,14 +60,25 @@ class BranchPlacer:
         self._groups = estimates.groups
         self.random = np.random.default_rng(zlib.crc32(work.graph.job.key.encode()))
         """It follows from the job's key, so that every planner makes the same plan of the same request."""
-        self._rows: dict[Option, list[int]] = {}
-        """For each option, the rows of its opportunities in the estimates."""
+        rows: dict[Option, list[int]] = {}
         for row, opportunity in enumerate(estimates.opportunities):
-            self._rows.setdefault(opportunity.option, []).append(row)
+            rows.setdefault(opportunity.option, []).append(row)
+        self._options, self._rows = list(rows), list(rows.values())
+        """The options by number, and for each the rows of its opportunities in the estimates."""
+        self._numbers = {option: number for number, option in enumerate(rows)}
+        self._first_rows = np.array([first for first, *_ in self._rows], np.int64)
+        self._fetches = [(o.group, o.branch, rows[o][0]) for o in rows if o.flight is None]
+        """The group, the branch and the first row of each option that needs no overflight."""
         self._ready_s = np.array([opportunity.ready_s for opportunity in estimates.opportunities])
         self._orders = [_hardest_first(group, work.graph) for group in self._groups]
         self._merge_mb = work.graph.size_mb(work.merge)
         self._shortest_merge_s = cache(partial(work.graph.shortest_merge_s, work.merge))
+        self._coming_mb = [
+            (b.pipeline.capture.id, b.pipeline.export_mb)
+            for b in work.branches
+            if b.pipeline and b.steps_left is None
+        ]
+        self._latency_cost = partial(direct(latency_cost), self._tier.objective)
 
     def place(
         self, candidate: Candidate, to_beat: float, kept: Sequence[PlacedBranch] = (), noise_s: float = 0
@@ -82,44 +90,53 @@ class BranchPlacer:
         """
         draft, aggregator, placed = self._draft, candidate.aggregator, list(kept)
         gathered_s = max([candidate.gathered_s - _TOLERANCE_S, *(branch.arrival_s for branch in kept)])
-        scores_s = self._estimated_scores_s(aggregator, gathered_s)
-        handicaps_s = (self.random.random(len(scores_s)) * noise_s).tolist()
-        left, uses, failures = self._in_order(scores_s), Counter(branch.option for branch in kept), 0
+        estimates_s = self._estimated_scores_s(aggregator, gathered_s)
+        drawn_s = (self.random.random(len(estimates_s)) * noise_s)[self._first_rows]
+        scores_s, handicaps_s = estimates_s.tolist(), drawn_s.tolist()
+        left, uses, failures = self._in_order(scores_s), [0] * len(self._options), 0
+
+        def estimate_s(number: int) -> float:
+            rows = self._rows[number]
+            return float(scores_s[rows[min(uses[number], len(rows) - 1)]] + handicaps_s[number])
+
+        firsts_s = (estimates_s[self._first_rows] + drawn_s).tolist()
         for old in kept:
             draft.redo(old.additions)
             left[old.option.group].remove(old.index_in_group)
-
-        def offer(option: Option, at_least_s: float = -math.inf) -> _Offer:
-            rows = self._rows[option]
-            score_s = scores_s[rows[min(uses[option], len(rows) - 1)]] + handicaps_s[rows[0]]
-            return _Offer(max(score_s, at_least_s), rows[0], option)
-
-        queue = sorted(map(offer, self._rows))
-        while len(placed) < len(self._work.branches):
-            if not queue or failures > 2 * len(self._work.branches) + 8:
+            uses[number := self._numbers[old.option]] += 1
+            firsts_s[number] = estimate_s(number)
+        queue: list[_Offer] = list(zip(firsts_s, count(), repeat(-1)))
+        heapq.heapify(queue)
+        wanted, rest_s = len(self._work.branches), self._rest_s(aggregator)
+        least_cost, mark = self._latency_cost(candidate.delivery_s), draft.mark()
+        while len(placed) < wanted:
+            if not queue or failures > 2 * wanted + 8:
                 return None
-            (_, row, option, is_exact_at), mark = heapq.heappop(queue), draft.mark()
+            _, number, is_exact_at = heapq.heappop(queue)
+            option = self._options[number]
             if (index := self._begin(option, left[option.group])) is None:
                 continue
-            branch, by_s = self._groups[option.group].branches[index], self._gather_by_s(candidate, to_beat)
+            branch = self._groups[option.group].branches[index]
+            by_s = self._gather_by_s(candidate, to_beat - draft.cost - least_cost, rest_s)
             arrival_s = self._finish(option, branch, aggregator, gathered_s, by_s)
             cost = (draft.cost - mark.cost) * self._scale(option, branch)
-            score_s = self._score_s(arrival_s, gathered_s, cost) + handicaps_s[row]
-            is_outdone = bool(queue) and score_s > queue[0].score_s + _TOLERANCE_S
+            score_s = self._score_s(arrival_s, gathered_s, cost) + handicaps_s[number]
+            is_outdone = bool(queue) and score_s > queue[0][0] + _TOLERANCE_S
             if arrival_s < NEVER and is_outdone and is_exact_at < len(placed):
-                heapq.heappush(queue, _Offer(score_s, row, option, len(placed)))
+                heapq.heappush(queue, (score_s, number, len(placed)))
                 draft.undo(mark)
             elif (
                 arrival_s < NEVER
                 and reserve_storage(draft, mark)
-                and self._leaves_room(aggregator, gathered_s)
+                and self._leaves_room(aggregator, gathered_s + rest_s)
             ):
                 placed.append(PlacedBranch(option, index, arrival_s, draft.since(mark)))
                 left[option.group].remove(index)
-                uses[option], gathered_s = uses[option] + 1, max(gathered_s, arrival_s)
-                if self._least_score(candidate, gathered_s) >= to_beat:
+                uses[number], gathered_s = uses[number] + 1, max(gathered_s, arrival_s)
+                if self._least_score(candidate, gathered_s + rest_s) >= to_beat:
                     return None
-                heapq.heappush(queue, offer(option, score_s))
+                heapq.heappush(queue, (max(estimate_s(number), score_s), number, -1))
+                mark = draft.mark()
             else:
                 failures += 1
                 draft.undo(mark)
@@ -132,7 +149,7 @@ class BranchPlacer:
             _EARLINESS * arrival_s + (1 - _EARLINESS) * max(arrival_s, gathered_s) + self._tier.weight * cost
         )
 
-    def _estimated_scores_s(self, aggregator: int, gathered_s: int) -> list[float]:
+    def _estimated_scores_s(self, aggregator: int, gathered_s: int) -> Floats:
         """Return `_score_s` for each opportunity. Those that were not seen to arrive come after all the others."""
         tier, (times_s, costs) = self._tier, (column[:, aggregator] for column in self._estimates.arrivals)
         times_s = np.where(
@@ -141,7 +158,7 @@ class BranchPlacer:
         scores_s = (
             _EARLINESS * times_s + (1 - _EARLINESS) * np.maximum(times_s, gathered_s) + tier.weight * costs
         )
-        return list(scores_s.tolist())
+        return np.asarray(scores_s, np.float64)
 
     def _scale(self, option: Option, branch: Branch) -> float:
         """Return the factor that makes this tile's cost comparable with the estimates, which are of a typical tile."""
@@ -155,33 +172,26 @@ class BranchPlacer:
         """Return the least time that `aggregator` needs once the last tile has arrived."""
         return self._shortest_merge_s(self._tier.problem.speedup(aggregator))
 
-    def _least_score(self, candidate: Candidate, gathered_s: int) -> float:
-        """Return the lowest score that the plan can still have, if its tiles are gathered at `gathered_s` or later."""
-        delivery_s = max(
-            gathered_s + self._rest_s(candidate.aggregator), candidate.delivery_s - _ESTIMATE_ERROR_S
-        )
-        return self._draft.cost + latency_cost(self._tier.objective, delivery_s)
+    def _least_score(self, candidate: Candidate, merged_s: int) -> float:
+        """Return the lowest score that the plan can still have, if its tiles are merged at `merged_s` or later."""
+        return self._draft.cost + self._latency_cost(max(merged_s, candidate.delivery_s - _ESTIMATE_ERROR_S))
 
-    def _gather_by_s(self, candidate: Candidate, to_beat: float) -> int:
-        """Return the time after which no tile may arrive, if the plan's score is to be under `to_beat`."""
-        if to_beat == math.inf:
+    def _gather_by_s(self, candidate: Candidate, spare: float, rest_s: int) -> int:
+        """Return the time after which no tile may arrive, if the plan may cost `spare` more than its estimate."""
+        if spare == math.inf:
             return self._tier.limit_s
-        spare = to_beat - self._draft.cost - latency_cost(self._tier.objective, candidate.delivery_s)
-        by_s = int(candidate.delivery_s + max(0, spare) * self._tier.weight)
-        return min(self._tier.limit_s, by_s - self._rest_s(candidate.aggregator))
+        return min(self._tier.limit_s, int(candidate.delivery_s + max(0, spare) * self._tier.weight) - rest_s)
 
-    def _leaves_room(self, aggregator: int, gathered_s: int) -> bool:
+    def _leaves_room(self, aggregator: int, merged_s: int) -> bool:
         """Return whether the aggregator still has room for the merge stage, and for the tiles yet to be captured.
 
         Otherwise the tiles that it captures or processes itself might fill its store.
         """
         if not self._work.merge:
             return True
-        tiles = (b.pipeline for b in self._work.branches if b.pipeline and b.steps_left is None)
-        coming_mb = sum(tile.export_mb for tile in tiles if tile.capture.id not in self._draft.placed)
-        return self._draft.has_room(
-            aggregator, self._merge_mb + coming_mb, gathered_s + self._rest_s(aggregator)
-        )
+        placed = self._draft.placed
+        coming_mb = sum([size_mb for capture, size_mb in self._coming_mb if capture not in placed])
+        return self._draft.has_room(aggregator, self._merge_mb + coming_mb, merged_s)
 
     # One branch
 
@@ -191,9 +201,8 @@ class BranchPlacer:
         A new capture goes to a tile that has no data and no ride, or else to the one for which those are worst.
         """
         fetch_s = [[math.inf] * len(group.branches) for group in self._groups]
-        for (group, _, flight, _, branch, _), rows in self._rows.items():
-            if flight is None:
-                fetch_s[group][branch] = min(fetch_s[group][branch], scores_s[rows[0]])
+        for group, branch, row in self._fetches:
+            fetch_s[group][branch] = min(fetch_s[group][branch], scores_s[row])
         return [
             sorted(order, key=times_s.__getitem__, reverse=True)
             for order, times_s in zip(self._orders, fetch_s, strict=True)
@@ -208,12 +217,10 @@ class BranchPlacer:
                 is_open = self._draft.ride(tile.capture.id, option.ride)
             return option.branch if is_open else None
         satellites, starts_s, ends_s = group.flights
-        for index in self._nearest_first(group, satellites.item(flight), left):
-            tile, window_s = (
-                group.branches[index].pipeline,
-                (starts_s.item(flight, index), ends_s.item(flight, index)),
-            )
-            if tile and self._draft.capture(tile.capture.id, satellites.item(flight), *window_s):
+        satellite = satellites.item(flight)
+        for index in self._nearest_first(group, satellite, left):
+            tile, start_s = group.branches[index].pipeline, starts_s.item(flight, index)
+            if tile and self._draft.capture(tile.capture.id, satellite, start_s, ends_s.item(flight, index)):
                 return index
         return None
 
@@ -247,11 +254,12 @@ class BranchPlacer:
         else:
             steps, camera = branch.pipeline.step_ids, draft.placed[branch.pipeline.capture.id].node
             fits = draft.compute(steps[: option.cut], camera, by_s)
-            fits = fits and draft.compute(steps[option.cut :], option.node, by_s)
+            if fits and option.cut < len(steps):
+                fits = draft.compute(steps[option.cut :], option.node, by_s)
         if fits and aggregator == draft.problem.ground and draft.problem.stations.lanes:
             return deliver(draft, by_s)
         return (
-            max(draft.bring(step, aggregator, enough_s, by_s) for step in branch.outputs) if fits else NEVER
+            max([draft.bring(step, aggregator, enough_s, by_s) for step in branch.outputs]) if fits else NEVER
         )
 
 

@@ -21,19 +21,20 @@ def reserve_storage(draft: Draft, mark: Mark) -> bool:
     steps, flows = draft.steps_since(mark), draft.flows[mark.flows :]
     pipeline = graph.pipelines.get(graph.capture_of.get(steps[0].step, "")) if steps else None
     saved_s = {flow.step: flow.saved_s for flow in flows if not flow.is_second}
+    is_large = pipeline is not None and problem.is_large(pipeline.size_mb)
+    may_settle = graph.job.if_cloudy == "deliver_best"
+    unneeded_s: dict[int, int] = {}
+    """By node: when all that it makes for others has a second holder."""
+    for step, node, *_ in steps:
+        if step in saved_s or step in graph.exports:
+            unneeded_s[node] = max(unneeded_s.get(node, 0), saved_s.get(step, NEVER))
     for step, node, start_s, *_ in steps:
         end_s, purpose = None, HOLD
-        may_stay = (
-            graph.job.if_cloudy == "deliver_best" and graph.job.step[step].max_cloud_percent is not None
-        )
+        may_stay = may_settle and graph.job.step[step].max_cloud_percent is not None
         if step not in graph.exports and step not in saved_s and not may_stay:
-            made = [placed.step for placed in steps if placed.node == node]
-            results_s = [
-                saved_s.get(name, NEVER) for name in made if name in saved_s or name in graph.exports
-            ]
-            purpose, unneeded_s = HOLD_INTERMEDIATE, max(results_s, default=NEVER)
-            end_s = unneeded_s + problem.policy.transfers.release_s if unneeded_s < NEVER else None
-        if pipeline and problem.is_large(pipeline.size_mb):
+            purpose, saved_by_s = HOLD_INTERMEDIATE, unneeded_s.get(node, NEVER)
+            end_s = saved_by_s + problem.policy.transfers.release_s if saved_by_s < NEVER else None
+        if is_large:
             # After a fault, a pipeline's data may stay on the satellite longer than reserved. A large pipeline would
             # then leave no room for the next pipeline's step, whose data would stay too long in turn. So a large
             # pipeline reserves the storage for all its steps from the start of its capture.
@@ -42,7 +43,7 @@ def reserve_storage(draft: Draft, mark: Mark) -> bool:
             return False
     for flow in flows:
         size_mb = graph.artifacts[flow.step].size_of(sum(map(len, flow.batches)))
-        from_s = max(problem.now_s, min([flow.leaves_s - 1, *(placed.start_s for placed in steps[:1])]))
+        from_s = max(problem.now_s, min(flow.leaves_s - 1, steps[0].start_s if steps else NEVER))
         if not draft.hold(flow.step, flow.goal, size_mb, from_s):
             return False
     return True

@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 
 from overfly.model.policy import CostPolicy, PricePolicy
 from overfly.orbits.ephemeris import KNOT_S
-from overfly.orbits.kernel import checked_kernel, inlined_kernel
+from overfly.orbits.kernel import checked_kernel, lean_kernel
 from overfly.orbits.lru import LruCache
 from overfly.orbits.sky import Sky
 from overfly.planning.problem.backlog import Backlog
@@ -115,7 +115,7 @@ class PriceForecaster:
         return _tracks(np.nan_to_num(lat, nan=90), np.nan_to_num(lon), self._ledger.demand.swath_deg)
 
 
-@inlined_kernel
+@lean_kernel
 def priced_s(prices: Prices, satellite: int, start_s: int, end_s: int) -> float:
     """Return the satellite's processor time from `start_s` to `end_s`, multiplied by its price at the midpoint."""
     middle = (start_s + end_s) // 2 // BIN_S - prices.first_bin
@@ -125,7 +125,7 @@ def priced_s(prices: Prices, satellite: int, start_s: int, end_s: int) -> float:
     return float(prices.load[satellite, at]) * (end_s - start_s)
 
 
-@checked_kernel
+@lean_kernel
 def _forecast_load(prices: Prices, satellite: int, last: int) -> None:
     """Compute the satellite's load up to time bin `last`, as a moving average of its share of the demand below it."""
     load, (cell, sharers), fading = prices.load[satellite], prices.tracks, BIN_S / prices.backlog_s

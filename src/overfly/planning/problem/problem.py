@@ -98,6 +98,8 @@ class Problem:
         self.smallest_store = int((parts_per_mb * (ledger.resources.count[PROCESSOR] > 0)).argmax())
         """The satellite that has the least storage, of those that can run steps."""
         link, settings = fleet.crosslink, fleet.settings
+        storage_mb = fleet.capabilities[fleet.names[self.smallest_store]].storage_mb
+        self._spare_mb = storage_mb * settings.spare_storage_share
         window_s = link.min_window_s - settings.open_guard_s - settings.close_guard_s
         window_mb = min(link.min_mbps * window_s, fleet.ground_link.down_mbps * 60) / 8
         store_mb = fleet.plannable_storage_mb(fleet.names[parts_per_mb.argmax()])
@@ -114,14 +116,14 @@ class Problem:
 
     def parts(self, node: int, size_mb: float) -> int:
         """Return the share of the node's storage that `size_mb` takes, in parts of `FULL`."""
-        return parts_of(size_mb, self.ledger.resources.parts_per_mb[node])
+        return parts_of(size_mb, self.ledger.resources.parts_per_mb.item(node))
 
     def batches(self, step: str, pieces: Sequence[int]) -> tuple[list[Sequence[int]], NDArray[np.float64]]:
         """Split `pieces` of a step's output into batches small enough for any contact and any satellite's storage.
 
         Return the batches, and their sizes in MB.
         """
-        if (key := (step, *pieces)) not in self._batches:
+        if (key := (step, pieces if isinstance(pieces, range) else tuple(pieces))) not in self._batches:
             piece_mb = self.graph.artifacts[step].size_of(1)
             each = max(1, int(self._batch_mb / max(piece_mb, 1e-6)))
             batches = [pieces[i : i + each] for i in range(0, len(pieces), each)]
@@ -138,12 +140,11 @@ class Problem:
         Data that is not there yet is taken to come `buffer_s` later than expected.
         """
         ready_s = [
-            max(since_s + self.hop_guard_s + buffer_s * (since_s > self.now_s), self.commanded_s[node])
+            max(since_s + self.hop_guard_s + buffer_s * (since_s > self.now_s), self.commanded_s.item(node))
             for node, since_s in holders.items()
         ]
         return np.array(list(holders), np.int64), np.array(ready_s, np.int64)
 
     def is_large(self, size_mb: float) -> bool:
         """Return whether `size_mb` exceeds the spare storage, which plans leave free, on the smallest satellite."""
-        storage_mb = self.fleet.capabilities[self.fleet.names[self.smallest_store]].storage_mb
-        return size_mb > storage_mb * self.fleet.settings.spare_storage_share
+        return size_mb > self._spare_mb

@@ -135,7 +135,12 @@ class ResidualPlan:
         )
         return ResidualPlan(self._problem, progress)
 
-    def reservations(self, new_transfers: Iterable[Transfer] = ()) -> Rows:
+    @cached_property
+    def carried_over(self) -> Rows:
+        """The `reservations` while there are no new transfers. They must not be changed."""
+        return self.reservations(())
+
+    def reservations(self, new_transfers: Iterable[Transfer]) -> Rows:
         """Return the reservations that carry over from the old plan. They always fit in the ledger in its place.
 
         If `new_transfers` give a tile's outputs a second copy sooner, the storage of its intermediate outputs is

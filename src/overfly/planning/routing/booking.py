@@ -11,27 +11,27 @@ import numpy as np
 from numpy.typing import NDArray
 
 from overfly.contacts.table import first_row_from
-from overfly.orbits.kernel import checked_kernel
+from overfly.orbits.kernel import lean_kernel
 from overfly.planning.routing.network import Network
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import TRANSMITTER
 from overfly.resources.timelines import NEVER, Timelines, first_gap, try_reserve
 
 
-@checked_kernel
+@lean_kernel
 def is_opening(net: Network, row: int) -> bool:
     """Return whether a row of the contact table is an opening, and not a standing contact."""
     return bool(net.contacts.first[len(net.usable)] <= row < len(net.contacts.peer))
 
 
-@checked_kernel
+@lean_kernel
 def _radio_and_antenna(net: Network, satellite: int, opening: int) -> tuple[int, int]:
     table = net.contacts
     radio = net.resources[TRANSMITTER, satellite + 1] - 1  # It is the last of the satellite's transmitters.
     return radio, net.resources[TRANSMITTER, table.peer[opening]] + table.lane[opening]
 
 
-@checked_kernel
+@lean_kernel
 def first_booking(
     net: Network,
     timelines: Timelines,
@@ -72,7 +72,7 @@ def first_booking(
     return found, best_s
 
 
-@checked_kernel
+@lean_kernel
 def can_lengthen(net: Network, opening: int, last_end_s: int, start_s: int, end_s: int) -> bool:
     """Return whether a pass whose last batch ends at `last_end_s` may take another from `start_s` to `end_s`.
 
@@ -83,7 +83,7 @@ def can_lengthen(net: Network, opening: int, last_end_s: int, start_s: int, end_
     return is_soon and end_s + rules.slack_s <= net.contacts.end_s[opening]
 
 
-@checked_kernel
+@lean_kernel
 def reserve_pass(
     net: Network, timelines: Timelines, step: int, satellite: int, opening: int, from_s: int, last_end_s: int
 ) -> bool:

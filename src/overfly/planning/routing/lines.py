@@ -10,7 +10,7 @@ lost products need the lines, most of each period is kept from all new jobs in t
 
 import math
 
-from overfly.orbits.kernel import checked_kernel, inlined_kernel
+from overfly.orbits.kernel import inlined_kernel, lean_kernel
 from overfly.planning.problem.stations import Stations
 from overfly.planning.routing.network import Network
 from overfly.resources import timelines as tl
@@ -33,7 +33,7 @@ def _first_open_s(stations: Stations, from_s: int, length_s: int) -> int:
     return from_s + left_s if stations.kept_s and left_s < length_s + stations.kept_s else from_s
 
 
-@checked_kernel
+@lean_kernel
 def first_line_slot(
     net: Network, timelines: Timelines, sender: int, receiver: int, from_s: int, length_s: int, limit_s: int
 ) -> int:
@@ -49,7 +49,7 @@ def first_line_slot(
     return from_s
 
 
-@checked_kernel
+@lean_kernel
 def reserve_line(
     net: Network, timelines: Timelines, step: int, sender: int, receiver: int, start_s: int, end_s: int
 ) -> bool:

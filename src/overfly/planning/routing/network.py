@@ -76,6 +76,8 @@ class Network(NamedTuple):
     reached: Ints
     """The number of nodes that the last search reached, and then those nodes. The KEY of all others is NEVER."""
     frontier: Frontier
+    wanted: NDArray[np.bool_]
+    """For each node, and last for the ground, whether it is a station that the last search looked for."""
 
 
 def network_for(problem: Problem, start_s: int, end_s: int) -> Network:
@@ -113,6 +115,7 @@ def network_for(problem: Problem, start_s: int, end_s: int) -> Network:
         tree=np.full((problem.ground + 1, PAID + 1), NEVER),
         reached=np.zeros(problem.ground + 2, np.int64),
         frontier=new_frontier(problem.ground + 1),
+        wanted=np.zeros(problem.ground + 1, np.bool_),
     )
 
 

@@ -20,7 +20,7 @@ from numpy.typing import NDArray
 
 from overfly.contacts.frontier import Frontier, offer, take
 from overfly.contacts.table import first_row_from
-from overfly.orbits.kernel import checked_kernel, inlined_kernel
+from overfly.orbits.kernel import inlined_kernel, lean_kernel
 from overfly.planning.problem.stations import BOOKING, PASSING, RECEIVING, SENDING
 from overfly.planning.routing.booking import first_booking
 from overfly.planning.routing.lines import LINE, first_line_slot, line_time_s
@@ -55,10 +55,8 @@ class _Batch(NamedTuple):
     size_mb: float
     enough_s: int
     limit_s: int
-    wanted: NDArray[np.bool_]
-    """For each node, and last for the ground, whether it is a station that the search looks for."""
     has_goal: bool
-    """Whether a route ends at such a station. If not, the search goes on to all of them."""
+    """Whether a route ends at a station that is wanted. If not, the search goes on to all of them."""
 
 
 @inlined_kernel
@@ -99,11 +97,10 @@ def _enter(
     return size if is_goal else offer(frontier, size, peer, key, not is_new)
 
 
-@checked_kernel
-def _ends_on_ground(net: Network, goal: int) -> NDArray[np.bool_]:
-    """Return `_Batch.wanted` for a search for `goal`."""
-    stations, ground = net.stations, len(net.usable)
-    wanted = np.zeros(ground + 1, np.bool_)
+@lean_kernel
+def _mark_wanted(net: Network, goal: int) -> None:
+    """Fill in `Network.wanted` for a search for `goal`."""
+    stations, ground, wanted = net.stations, len(net.usable), net.wanted
     wanted[ground] = goal == ground
     for station in range(net.satellites, ground if stations.lanes else 0):
         if goal == ground:
@@ -112,7 +109,6 @@ def _ends_on_ground(net: Network, goal: int) -> NDArray[np.bool_]:
             wanted[station] = stations.processors[station] > 0
         else:
             wanted[station] = goal in (station, ANY_NEIGHBOUR) and net.usable[station]
-    return wanted
 
 
 @inlined_kernel
@@ -120,7 +116,7 @@ def _is_source(tree: Ints, node: int) -> bool:
     return bool(tree[node, KEY] != NEVER and tree[node, CONTACT] < 0)
 
 
-@checked_kernel
+@lean_kernel
 def _worst_key(tree: Ints, wanted: NDArray[np.bool_], first: int) -> int:
     """Return the highest key of the `wanted` nodes from number `first` on. It is NEVER until all have been reached."""
     worst = 0
@@ -129,7 +125,7 @@ def _worst_key(tree: Ints, wanted: NDArray[np.bool_], first: int) -> int:
     return worst
 
 
-@checked_kernel
+@lean_kernel
 def _cross_lines(
     net: Network,
     timelines: Timelines,
@@ -147,7 +143,7 @@ def _cross_lines(
     """
     tree, found, length_s = net.tree, -1, line_time_s(net, batch.size_mb)
     for peer in range(net.satellites, len(net.usable)):
-        if not batch.wanted[peer] or _is_source(tree, peer):
+        if not net.wanted[peer] or _is_source(tree, peer):
             continue
         price = (net.prices[SENDING, node] + net.prices[RECEIVING, peer]) * length_s
         cost_s, to_beat = paid_s + int(net.weight * price), min(tree[peer, KEY], bound)
@@ -161,7 +157,7 @@ def _cross_lines(
     return size, found
 
 
-@checked_kernel
+@lean_kernel
 def _book_pass(
     net: Network,
     timelines: Timelines,
@@ -181,7 +177,7 @@ def _book_pass(
     cost_s = paid_s + int(net.airtime_cost * air_s) + net.booking_cost_s
     word_s = net.booking.commanded_s[node] if _is_source(tree, node) else tree[node, ARRIVAL]
     last_s = min(batch.limit_s, bound - cost_s)
-    for stations in (net.usable, batch.wanted):
+    for stations in (net.usable, net.wanted):
         opening, start_s = first_booking(net, timelines, node, stations, word_s, free_s, air_s, last_s)
         if opening < 0:
             break
@@ -190,17 +186,17 @@ def _book_pass(
         price = net.prices[PASSING, station] * air_s + net.prices[BOOKING, station]
         key = lateness(start_s + air_s, batch.enough_s) + cost_s + int(net.weight * price)
         if key < min(tree[peer, KEY], bound) and not _is_source(tree, peer):
-            is_goal = batch.has_goal and batch.wanted[peer]
+            is_goal = batch.has_goal and net.wanted[peer]
             size = _enter(tree, net.reached, net.frontier, size, peer, key, is_goal)
             _extend(tree, node, peer, opening, start_s, start_s + air_s, start_s, key, price)
             if is_goal:
                 return size, peer
-        if batch.wanted[peer]:
+        if net.wanted[peer]:
             break
     return size, -1
 
 
-@checked_kernel
+@lean_kernel
 def search(
     net: Network,
     timelines: Timelines,
@@ -225,8 +221,9 @@ def search(
     first, peers, opens_s, closes_s, mbps = table.first, table.peer, table.start_s, table.end_s, table.mbps
     lanes, busy, level, resources = table.lane, timelines.busy, timelines.level, net.resources
     reached, frontier, parts_per_mb, size = net.reached, net.frontier, net.parts_per_mb, 0
-    has_lines, prices, wanted = net.stations.lanes > 0, net.prices, _ends_on_ground(net, goal)
-    batch = _Batch(size_mb, enough_s, limit_s, wanted, goal != EVERYWHERE)
+    has_lines, prices, wanted = net.stations.lanes > 0, net.prices, net.wanted
+    _mark_wanted(net, goal)
+    batch = _Batch(size_mb, enough_s, limit_s, goal != EVERYWHERE)
     # No route that has a higher key than this when it lands is of any use.
     landing_bound = NEVER if goal >= satellites or (goal == EVERYWHERE and net.stations.can_process) else 0
     for i in range(reached[0]):
@@ -306,5 +303,6 @@ def search(
             found, bound = (end, tree[end, KEY]) if end >= 0 else (found, bound)
     if goal == ground and 0 <= found < ground:
         _enter(tree, reached, frontier, size, ground, bound, True)
-        tree[ground] = tree[found]
+        for column in range(tree.shape[1]):
+            tree[ground, column] = tree[found, column]
     return found

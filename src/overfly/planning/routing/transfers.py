@@ -7,7 +7,7 @@ otherwise is there a new search, so even a large output needs few searches.
 import numpy as np
 from numpy.typing import NDArray
 
-from overfly.orbits.kernel import checked_kernel
+from overfly.orbits.kernel import checked_kernel, lean_kernel
 from overfly.planning.problem.stations import BOOKING, PASSING, RECEIVING, SENDING
 from overfly.planning.routing.booking import can_lengthen, is_opening, reserve_pass
 from overfly.planning.routing.lines import LINE, first_line_slot, line_time_s, reserve_line
@@ -88,7 +88,7 @@ def route_batches(
     return hops[:count]
 
 
-@checked_kernel
+@lean_kernel
 def totals(hops: Ints, prices: NDArray[np.float64]) -> tuple[int, int, int, float]:
     """Return when every batch has finished its first hop, and when every batch has arrived.
 
@@ -132,7 +132,7 @@ def _trace(net: Network, end: int) -> Ints:
     return route
 
 
-@checked_kernel
+@lean_kernel
 def _retime(
     net: Network, timelines: Timelines, route: Ints, from_s: int, size_mb: float, limit_s: int
 ) -> bool:
@@ -164,7 +164,7 @@ def _retime(
     return True
 
 
-@checked_kernel
+@lean_kernel
 def _reserve(
     net: Network,
     timelines: Timelines,

@@ -120,3 +120,18 @@ The rule still cannot see whether the line had idle time, or which turns a copy 
 
 `test_past_the_limit_nothing_is_answered_until_the_loss_is_accepted[five flipped]` failed once in a whole run, because the damaged job survived. One site had started 12 s late, and had joined anew from a checkpoint that held the job intact.
 The test flipped the job only in the logs, so the sites were right. It now flips it in checkpoints too, and its assertions are unchanged. With a site made to join anew, the old form fails and the new one passes.
+
+## The fifteen files that lost most assertions since release 0.3.0
+
+Two reviews (model-run) only read these. Most assertions guarded what has been deleted, or have successors as strict. **These gaps are open:**
+
+| test | what is no longer held |
+|---|---|
+| `imaging/test_change.py`, `test_withheld.py`, `known_issues/test_looks.py` | Haze and roofs are tested only where a scene states its cloud. The hazy edges lost a failing case, which is a known issue without an expected failure. Haze across periods has no test. |
+| `cli/test_orders.py` | `--since` [takes a product's first capture](bugs/since-took-the-first-capture.md) for all tiles. Two tests of a `change` since a mosaic are gone. |
+| the test of 64 looks | `MOST_PERIODS` has no test. |
+| `desk/test_edits.py` | Ground that is cut out and put back has no test at the desk. |
+| `cluster/test_up.py` | A replaced token had to get 401 at once. The test now asks again after a 503. |
+| `simulation/test_products.py` | The baseline is checked only for a punctual capture. |
+| `simulation/test_stream.py` | No test counts `Revert`. |
+| `api/test_api.py` | The expected failure for a call behind a proxy became a stated limit, and was not fixed. |

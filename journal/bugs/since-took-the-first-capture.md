@@ -12,3 +12,5 @@
 
 **Cost.** It left [a tile over two earlier ones](a-tile-had-one-baseline.md) with one such time.
 An order that an earlier version made may now be another job, so that its repeat gets 409.
+
+**Undone.** Since `07c9ad2e` a `change` has [one baseline](../one-baseline.md), which is that product's first capture again. So a change between the captures of its tiles is reported once more. The guide says which time is taken, and the test is gone.

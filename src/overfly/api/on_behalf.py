@@ -17,6 +17,8 @@ from overfly.model.jobs.job import ErrorBody
 from overfly.model.timeouts import BEAT_WALL_S, FROZEN_WALL_S, HUNG_WALL_S
 
 WINDOW = 16
+BY_DESK = "by_desk"
+"""The key of the scope that marks a call of the order desk."""
 
 T = TypeVar("T")
 

@@ -68,6 +68,7 @@ class _Relayed(TypedDict, total=False):
     has_credit: bool
     tokens_revision: int
     by_link: bool
+    by_desk: bool
     sends_itself: bool
     one_part: int
     rehearsed: Rehearsed | None

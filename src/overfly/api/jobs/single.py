@@ -1,18 +1,25 @@
 """Serves the API calls about one job: submit, status, product, cancel, dry run and history."""
 
+from collections.abc import Callable
+from functools import partial
+
 from fastapi import APIRouter, Request, Response
 
 from overfly.aio.bridge import awaited
 from overfly.api.guards.access import holder_of
 from overfly.api.guards.tries import GRANT, try_of
 from overfly.api.guards.waiting import waiting_for
+from overfly.api.on_behalf import BY_DESK
 from overfly.api.products.downloads import ONE_PART, SENDS_ITSELF, WHEREABOUTS, send_product
 from overfly.api.replies import json_body, key_in, respond
 from overfly.ground.network.calls import UNSURE
 from overfly.ground.service.jobs import JobService
 from overfly.model import codec
 from overfly.model.errors import Unavailable
-from overfly.model.future import spawn
+from overfly.model.events.jobs import DeskAnswered, DeskAsks
+from overfly.model.future import Future, spawn
+from overfly.model.jobs.job import Answer
+from overfly.model.jobs.job_format import key_of
 
 
 def job_routes(service: JobService) -> APIRouter:
@@ -25,7 +32,9 @@ def job_routes(service: JobService) -> APIRouter:
         """
         job, who = await json_body(request), holder_of(request)
         this_try = try_of(request)
-        response = respond(answer := await awaited(service.submit(job, who, waiting_for(request), this_try)))
+        ask = partial(service.submit, job, who, waiting_for(request), this_try)
+        answer = await _answer(request, service, ask, DeskAsks(key_of(job) or "", "submit", job))
+        response = respond(answer)
         if answer.grant and this_try.has_credit:
             response.headers[GRANT] = codec.encode(answer.grant).hex()
         return response
@@ -73,6 +82,20 @@ def job_routes(service: JobService) -> APIRouter:
     @routes.delete("/v1/jobs/{key}")
     async def cancel(request: Request, key: str) -> Response:
         """Cancel a job that has not ended."""
-        return respond(await awaited(service.cancel(key_in(key), holder_of(request), waiting_for(request))))
+        ask = partial(service.cancel, key_in(key), holder_of(request), waiting_for(request))
+        return respond(await _answer(request, service, ask, DeskAsks(key_in(key), "cancel")))
 
     return routes
+
+
+async def _answer(
+    request: Request, service: JobService, ask: Callable[[], Future[Answer]], asks: DeskAsks
+) -> Answer:
+    """Make a call that changes a job. The desk's are logged, so that `overfly check` can judge its jobs."""
+    if not request.scope.get(BY_DESK):
+        return await awaited(ask())
+    asked_s = service.now()
+    service.log(asks)
+    answer = await awaited(ask())
+    service.log(DeskAnswered(asks.job, asked_s, answer.code))
+    return answer

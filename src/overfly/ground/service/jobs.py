@@ -33,6 +33,7 @@ from overfly.model import codec
 from overfly.model.calls.listing import Changes, Page, Query
 from overfly.model.calls.principal import Principal
 from overfly.model.errors import InputError, Unavailable
+from overfly.model.events.event import Event
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.jobs.expiry import DELETED
 from overfly.model.jobs.history import JobHistory
@@ -69,6 +70,9 @@ class JobService:
 
     def now(self) -> float:
         return self._host.now()
+
+    def log(self, event: Event) -> None:
+        self._host.log(event)
 
     @answered
     async def submit(

@@ -1,6 +1,7 @@
 """The events of a job, from its admission to its removal."""
 
 from collections.abc import Mapping, Sequence
+from typing import Literal
 
 from msgspec import UNSET, UnsetType, field
 
@@ -38,6 +39,21 @@ class Pooled(JobEvent):
     cells: Sequence[str]
     start_s: float | UnsetType = UNSET
     """The order's start, if it waits until its captures are possible."""
+
+
+class DeskAsks(JobEvent):
+    """The order desk is about to submit or cancel a job. No client's history has its calls."""
+
+    call: Literal["submit", "cancel"]
+    definition: object = UNSET
+    """The job that it submits."""
+
+
+class DeskAnswered(JobEvent):
+    """A site has answered the call that its desk made at `asked_s`, with this HTTP status."""
+
+    asked_s: float
+    code: int
 
 
 class Planned(JobEvent):

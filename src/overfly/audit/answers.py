@@ -10,6 +10,7 @@ from overfly.audit.removals import removable_s
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
 from overfly.model.jobs.job_format import fingerprint
+from overfly.workloads.workload import MAX_TAIL_S
 
 _UNKNOWN = (None, 503)
 _CODES = {"submit": ANSWERED, "status": (200, 404), "product": (200, 404, 409), "cancel": (200, 404, 409)}
@@ -17,6 +18,8 @@ _CODES = {"submit": ANSWERED, "status": (200, 404), "product": (200, 404, 409), 
 
 def check_answers(audit: Audit, log: JobLog) -> None:
     """Check the answer to each call about one job, and that the job was submitted and came to an end."""
+    if log.key in audit.record.desk_jobs:
+        return _check_desk_job(audit, log)
     for call in log.calls:
         if call.code in _UNKNOWN or call.returned >= audit.outages.records_lost_s:
             continue
@@ -32,7 +35,16 @@ def check_answers(audit: Audit, log: JobLog) -> None:
             rule = Rule.VANISHED if call.code == 404 else Rule.ANSWER
             audit.flag(rule, f"job {log.key}: {call} got {call.code}, {wrong}")
     _check_submitted(audit, log)
-    _check_ended(audit, log)
+    return _check_ended(audit, log)
+
+
+def _check_desk_job(audit: Audit, log: JobLog) -> None:
+    """The desk's questions are not logged, and the run does not wait for its jobs."""
+    is_overdue = log.due_s + MAX_TAIL_S < audit.record.end_s
+    if log.admission and log.ending is None and is_overdue and not audit.ends_without_control:
+        audit.flag(
+            Rule.VANISHED, f"job {log.key}: admitted at {log.admission.returned:.1f} s, and never ended"
+        )
 
 
 def _wrong_removal(audit: Audit, log: JobLog, call: Call) -> str | None:

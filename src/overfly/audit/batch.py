@@ -97,7 +97,7 @@ def check_batch(audit: Audit, groups: LinkGroups, repairs: Repairs, batch: Itera
             previewed_mb += check_previews(audit, log, job)
     products.finish()
     check_cloud(audit, logs)
-    ordered = [log for log in logs if not audit.is_cell(log.key)]
+    ordered = [log for log in logs if audit.has_client(log.key)]
     count, index = groups.count, audit.fleet.index
     return Findings(
         outcomes=Packed(outcome_of(audit, log, log.job) for log in ordered if log.job),

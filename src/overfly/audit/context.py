@@ -20,7 +20,7 @@ from overfly.audit.verdict import Rule, Verdict
 from overfly.model.fleets.almanac import Almanac
 from overfly.model.fleets.fleet import Capabilities
 from overfly.model.jobs.job import Job, Step
-from overfly.model.jobs.job_format import duration_s, output_sizes_mb
+from overfly.model.jobs.job_format import duration_s, key_of, output_sizes_mb
 from overfly.workloads.workload import run_limit_s
 
 
@@ -69,7 +69,7 @@ class Audit:
         for overrun in self.overruns:
             for node in overrun.about or (overrun.node,):
                 self.overruns_of[node].append(overrun)
-        ordered = record.workload[: len(record.workload) - len(record.pooled_run.cells)]
+        ordered = [line for line in record.workload if self.has_client(key_of(line.job) or "")]
         self.ran_out = record.end_s >= run_limit_s(ordered, record.fleet) - self.tolerance.act_s
         self.ends_without_control = self.outages.control_is_out(record.end_s, self.tolerance.act_s)
 
@@ -79,9 +79,9 @@ class Audit:
             self._jobs[key] = log.job if (log := self.job_logs.get(key)) else None
         return None if key is None else self._jobs[key]
 
-    def is_cell(self, key: str) -> bool:
-        """Return whether a job is a shared tile, which no client has ordered or fetches."""
-        return key in self.record.pooled_run.cells
+    def has_client(self, key: str) -> bool:
+        """Return whether a client of the run follows this job. None follows a shared tile, or a job of the desk."""
+        return key not in self.record.pooled_run.cells and key not in self.record.desk_jobs
 
     def next_overrun_s(self, from_s: float) -> float:
         """Return when any node first logged an overrun from `from_s` on, or infinity."""

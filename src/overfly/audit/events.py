@@ -50,6 +50,20 @@ class Pooled(Logged):
     cells: tuple[str, ...]
 
 
+class DeskAsks(Logged, tag="desk_asks"):
+    """A site's order desk is about to submit or cancel a job."""
+
+    job: str
+    call: Literal["submit", "cancel"]
+    definition: object = None
+
+
+class DeskAnswered(Logged, tag="desk_answered"):
+    job: str
+    asked_s: float
+    code: int
+
+
 class FleetHeard(Logged, tag="fleet_heard"):
     """A node has heard a version of the fleet, or has found it on its disk. A record need not have this event."""
 
@@ -366,6 +380,7 @@ Event = (
     | Captured | Computed | Saved | Superseded | Stored | Kept | Released | SetAside | ReadAgain
     | PassesDenied | DenialWithdrawn | RemovalAsked | RemovalFound | ProductDeleted | Expired | Uploaded
     | Disturbance | SpareDeclined | FleetHeard | Abandoned | Drawing | Relayed | Elected | Previewed | Pooled
+    | DeskAsks | DeskAnswered
 )  # fmt: skip
 
 

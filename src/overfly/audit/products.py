@@ -78,7 +78,7 @@ class Products:
         gone_s = removable_s(audit, log)
         uploads = log.all(Uploaded) if audit.fleet.settings.product_store else []
         uploads_s = [event.t for event in uploads if event.sha256 == accepted.sha256]
-        must_be_fetched = gone_s == math.inf and not (audit.ends_without_control or audit.is_cell(log.key))
+        must_be_fetched = gone_s == math.inf and audit.has_client(log.key) and not audit.ends_without_control
         if uploads_s and must_be_fetched:
             self._check_upload(log, on_ground, fetches)
         needed_s = min([gone_s, *uploads_s])

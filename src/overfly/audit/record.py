@@ -16,10 +16,13 @@ from typing import Any
 import msgspec
 from msgspec import UNSET, Struct, UnsetType
 
+from overfly.audit.desk import desk_calls
 from overfly.audit.events import (
     Abandoned,
     Call,
     Computed,
+    DeskAnswered,
+    DeskAsks,
     Disturbance,
     Elected,
     Event,
@@ -116,6 +119,7 @@ class Events:
     versions_heard: list[FleetHeard] = field(default_factory=list)
     denials: list[PassesDenied] = field(default_factory=list)
     pooled: list[Pooled] = field(default_factory=list)
+    desk: list[DeskAsks | DeskAnswered] = field(default_factory=list)
     removals: list[RemovalAsked] = field(default_factory=list)
     removals_found: list[RemovalFound] = field(default_factory=list)
     """The removals that have reached the job records, whether a site has written or read them."""
@@ -155,6 +159,8 @@ class Events:
                 self.denials.append(event)
             elif isinstance(event, Pooled):
                 self.pooled.append(event)
+            elif isinstance(event, DeskAsks | DeskAnswered):
+                self.desk.append(event)
             elif isinstance(event, Failure):
                 self.failures.append(event)
             elif isinstance(event, Incident):
@@ -192,6 +198,7 @@ class Events:
             self.removals_found,
             self.denials,
             self.pooled,
+            self.desk,
         ]
 
 
@@ -213,6 +220,8 @@ class Record(Events):
     """Every version of the fleet but the first. The world follows them, whether or not they were committed."""
     pooled_run: PooledRun = field(default_factory=PooledRun)
     """It is empty unless the run had `--pool`. The `workload` and the `calls` then have the cells too."""
+    desk_jobs: frozenset[str] = frozenset()
+    """The keys of the order desk's jobs. The `workload` and the `calls` have those too."""
 
 
 @contextmanager
@@ -259,6 +268,10 @@ def read_record(folder: Path, only: str | None = None) -> Record:
     record.sort()
     if submitted_path:
         record.workload, record.pooled_run = as_run(record.workload, submitted, calls, record.pooled)
+    desk = desk_calls(record.desk, len(record.workload), record.end_s)
+    record.desk_jobs = frozenset(key_of(line.job) or "" for line in desk.lines)
+    record.workload += desk.lines
+    record.calls = sorted(record.calls + desk.calls, key=attrgetter("sent"))
     almanac = Almanac(_read_versions(folder, record))
     almanac.settle(
         {event.version: event.settled_s for event in record.commits if event.settled_s is not None}

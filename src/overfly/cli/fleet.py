@@ -30,7 +30,8 @@ Previews = Annotated[bool, typer.Option("--previews", help="Ask for previews of 
 # The pool shortens the waits at crowded places. It is off since a workload's lines are jobs with captures of their own.
 # Turn it on to play them as orders, as a fleet with `[ground]` would take them. See `journal/shared-tiles.md`.
 Pool = Annotated[
-    bool, typer.Option("--pool", help="Let jobs that crowd a place share tiles. Needs `[ground]`.")
+    bool,
+    typer.Option("--pool", help="Let jobs that crowd a place share tiles. Needs ground processors."),
 ]
 # TLS encrypts the API and contacts; the gain is in security, and has no figure. It is off since a fleet on one
 # machine talks only over loopback, where every peer proves itself anyway, and it took a small fleet 76.8 s of

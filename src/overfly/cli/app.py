@@ -20,6 +20,7 @@ from overfly.cli import (
     generate,
     incidents,
     jobs,
+    keys,
     orbits,
     order,
     orders,
@@ -30,7 +31,6 @@ from overfly.cli import (
     reports,
     schedules,
     standing,
-    status,
     study,
     tokens,
     trail,
@@ -85,16 +85,16 @@ _LOOKING = "Inspect jobs, runs and contact plans"
 _add(app, demo.demo, first_files.init, fleet.up, fleet.run, fleet.simulate, fleet.check, panel=_RUNNING)
 _add(app, study.study, export.export, panel=_RUNNING)
 _add(app, backups.backup, backups.restore, backups.accept_loss, backups.reclaim, panel=_RUNNING)
-_add(app, order.order, jobs.submit, jobs.list_jobs, status.status, panel=_ORDERING)
+_add(app, order.order, jobs.submit, jobs.list_jobs, keys.status, panel=_ORDERING)
 _add(
     app,
-    jobs.wait,
+    keys.wait,
     previews.previews,
-    jobs.download,
-    jobs.cancel,
+    keys.download,
+    keys.cancel,
     removals.delete,
     catalogue.search,
-    catalogue.link,
+    keys.link,
     panel=_ORDERING,
 )
 _add(

@@ -1,4 +1,4 @@
-"""Commands that find products by place, time and cloud, and make links to them."""
+"""The command that finds products by place, time and cloud."""
 
 from pathlib import Path
 from typing import Annotated, Any
@@ -6,12 +6,10 @@ from typing import Annotated, Any
 import typer
 
 from overfly.cli.address import FleetAddress
-from overfly.cli.jobs import Key
 from overfly.cli.options import AsJson
 from overfly.cli.orders import Bbox, area_in
 from overfly.cli.output import newest, printable, show
-from overfly.cli.times import duration, end_in, time_in
-from overfly.model.calls.link import DEFAULT_VALID_S
+from overfly.cli.times import end_in, time_in
 
 
 def search(
@@ -38,20 +36,6 @@ def search(
         found = client.search(area, since=first, until=last, max_cloud_percent=max_cloud, recipe=recipe)
         items = newest(found, limit)
     show(items, "\n".join(map(_line, items)) or "No products.", as_json)
-
-
-def link(
-    address: FleetAddress,
-    key: Key,
-    valid: Annotated[
-        float, duration("For how long it works, in wall time, and for 30 days at most.")
-    ] = DEFAULT_VALID_S,
-    as_json: AsJson = False,
-) -> None:
-    """Print a link that opens a product without a token, as in QGIS or rasterio."""
-    with address.connect() as client:
-        made = client.link(key, valid)
-    show(made, made.url, as_json)
 
 
 def _line(item: dict[str, Any]) -> str:

@@ -9,9 +9,9 @@ from msgspec.structs import asdict
 
 from overfly.cli.address import FleetAddress
 from overfly.cli.jobs import Timeout
+from overfly.cli.keys import Key, job_or_order
 from overfly.cli.options import AsJson
 from overfly.cli.output import show
-from overfly.model.errors import NotFound
 from overfly.model.inputs.times import mission_text
 from overfly.model.messaging.previews import PreviewInfo
 
@@ -21,7 +21,7 @@ if TYPE_CHECKING:
 
 def previews(
     address: FleetAddress,
-    key: Annotated[str, typer.Argument(help="The key of a job, or else of an order in parts.")],
+    key: Key,
     out: Annotated[
         Path | None,
         typer.Option("--out", "-o", help="A folder for the pictures, as JOB.provisional/STEP.png."),
@@ -46,11 +46,8 @@ def previews(
 
 
 def _by_job(client: "Client", key: str, wait_s: float) -> dict[str, tuple[PreviewInfo, ...]]:
-    try:
+    def of_job() -> dict[str, tuple[PreviewInfo, ...]]:
         client.status(key)
-    except NotFound:
-        try:
-            return client.order_previews(key, wait_s=wait_s)
-        except NotFound:
-            raise NotFound(f"there is no job and no order with the key {key!r}") from None
-    return {key: client.previews(key, wait_s=wait_s)}
+        return {key: client.previews(key, wait_s=wait_s)}
+
+    return job_or_order(client, key, of_job, lambda _: client.order_previews(key, wait_s=wait_s))

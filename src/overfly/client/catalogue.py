@@ -1,6 +1,7 @@
 """The calls that find products in the catalogue, and make links to them."""
 
 from collections.abc import Iterator
+from contextlib import suppress
 from datetime import UTC, datetime
 from typing import Any
 
@@ -9,8 +10,9 @@ import msgspec
 from overfly.client.connection import Connection
 from overfly.client.jobs import job_path
 from overfly.model.calls.link import DEFAULT_VALID_S, Link, LinkRequest
-from overfly.model.errors import InputError
+from overfly.model.errors import Gone, InputError
 from overfly.model.inputs.fields import suggestion
+from overfly.orders.order import Order
 
 
 class CatalogueCalls(Connection):
@@ -51,6 +53,18 @@ class CatalogueCalls(Connection):
     def link(self, key: str, valid_s: float = DEFAULT_VALID_S) -> Link:
         """Return a link that opens a job's product without a token, for so many seconds of wall time."""
         return self._ask(Link, "POST", f"{job_path(key)}/links", msgspec.json.encode(LinkRequest(valid_s)))
+
+    def order_links(self, order: Order, valid_s: float = DEFAULT_VALID_S) -> dict[str, Link]:
+        """Return the link of an order's joined picture, or else of each part that has a product, by its job's key."""
+        order.require_product()
+        links = {}
+        for parts in ((order.joined,) if order.joined else (), order.parts):
+            for part in (part for part in parts if part.status == "delivered"):
+                with suppress(Gone):
+                    links[part.job] = self.link(part.job, valid_s)
+            if links:
+                return links
+        raise Gone("every delivered part of this order has been deleted or has expired")
 
 
 def _place(area: object) -> dict[str, object]:

@@ -2,6 +2,7 @@
 
 import math
 import random
+import re
 import ssl
 import time
 from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
@@ -19,9 +20,11 @@ from overfly.model.calls.sessions import RUN, Session, are_of_one_fleet
 from overfly.model.codec import decode_json
 from overfly.model.errors import (
     NO_SUCH_PAGE,
+    Forbidden,
     Gone,
     InputError,
     NoAnswer,
+    NoSuchJob,
     NotFound,
     NotRunning,
     Outdated,
@@ -41,6 +44,7 @@ _LAST_TRY_S = 1
 _PASSING = (408, 429)
 """The codes below 500 that find no fault with a request, which is sent again. A proxy may give them."""
 _UNREACHED = (httpx.ConnectError, httpx.ConnectTimeout)
+_JOB = re.compile(rb"/v1/jobs/[^/]+$")
 _NO_LIMIT = (("since_s", -math.inf), ("until_s", math.inf))
 
 
@@ -356,8 +360,12 @@ def _checked(response: httpx.Response) -> httpx.Response:
             )
         case 401:
             raise InputError("the token was not accepted; use the one in this fleet's endpoints.json")
+        case 403:
+            raise Forbidden(complaint.reason)
         case 404 if complaint.reason in (NO_SUCH_PAGE, _in_words(response)):
             raise InputError(f"{response.url}: {NO_SUCH_PAGE}; copy the URL from endpoints.json")
+        case 404 if _JOB.search(response.url.raw_path):
+            raise NoSuchJob(complaint.reason)
         case 404:
             raise NotFound(complaint.reason)
         case 409:

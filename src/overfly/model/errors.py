@@ -12,6 +12,10 @@ class InputError(OverflyError):
     """A fleet file, job, workload or fault line is wrong."""
 
 
+class Forbidden(InputError):
+    """The token may not do this, as when a key is somebody else's."""
+
+
 class SceneUnreadable(OverflyError):
     """One of the user's scenes, or the weather, could not be read. That may pass, or be so on only one host."""
 
@@ -44,6 +48,10 @@ class Outdated(Refused):
 
 class NotFound(OverflyError):
     """No such job was ever admitted, or it has no product."""
+
+
+class NoSuchJob(NotFound):
+    """No job with this key was ever admitted."""
 
 
 class Gone(NotFound):

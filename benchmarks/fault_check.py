@@ -8,7 +8,7 @@ a record for `overfly check` as well. On a slow machine the faults fall behind, 
 over. The run fails if a fault struck only after the last new job all the same, since that was no test under load.
 
 With `--parts`, each fault strikes just one of the leader's processes, and every fifth job has a deadline that may be
-refused. The contract has no such faults, so that run is not for `overfly check`.
+refused. A fault file cannot state such faults, so that run is not for `overfly check`.
 """
 
 import argparse

@@ -33,7 +33,7 @@ HOUR_S = 3600
 TAIL_S = 1.5 * HOUR_S
 """Faults go on for this long after the last submission. Then they lift, so that the run can end."""
 MIN_SPEED_SHARE = 0.95
-"""The contract counts no figure from a slower run."""
+"""No figure from a slower run counts."""
 SIZES = {"1 capture": (1, 1), "2-4 captures": (2, 4), "5-8 captures": (5, 8), "9+ captures": (9, math.inf)}
 LABELS = {"queue": "processor: queue", "work": "processor: work"}
 

@@ -15,7 +15,7 @@ from tests.audit.records import FLEET
 
 def test_elevations_agree_with_skyfield() -> None:
     fleet = parse_fleet(FLEET.replace("inclination_deg = 0.0", "inclination_deg = 70.0"), Path())
-    timescale = load.timescale(delta_t=69.184)  # UT1 is UTC, as in the contract.
+    timescale = load.timescale(delta_t=69.184)  # UT1 is UTC, as in Overfly's world.
     satrec = Satrec()
     per_minute = 60 * np.sqrt(398600.8 / (6378.135 + 550) ** 3)
     satrec.sgp4init(WGS72, "i", 0, 28128.0, 0, 0, 0, 0, 0, np.radians(70), np.radians(45), per_minute, 0)

@@ -1,4 +1,4 @@
-"""The contract's rules for contacts, checked again each second on positions straight from SGP4."""
+"""The world's rules for contacts, checked again each second on positions straight from SGP4."""
 
 import multiprocessing
 import os

@@ -26,7 +26,7 @@ def earth_satellite(elements: Elements, timescale: Timescale) -> EarthSatellite:
 
 
 def earth_fixed_km(fleet: Fleet, satellite: EarthSatellite, times_s: np.ndarray) -> np.ndarray:
-    """As the contract has it: TEME turned by GMST."""
+    """As Overfly's world has it: TEME turned by GMST."""
     days = (fleet.epoch.timestamp() + times_s) / 86400
     whole, fraction = np.floor(days) + 2440587.5, days % 1
     x, y, z = satellite.model.sgp4_array(whole, fraction)[1].T

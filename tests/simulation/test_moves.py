@@ -174,7 +174,7 @@ def test_a_move_of_which_no_word_ever_comes_makes_no_job_late_and_delays_only_th
 ) -> None:
     stage = crowded(tmp_path, last=urgent)
     lost = lose_commands(monkeypatch, lambda command: command.revision == 2)
-    # The loss is no fault of the contract's, so the setback that it causes has no excuse.
+    # The loss is none that a fault file can state, so the setback that it causes has no excuse.
     assert all(problem.startswith(("calm", "promise-5.set-back")) for problem in stage.judge().problems)
     assert lost
     for record in stage.records():

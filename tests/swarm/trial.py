@@ -200,7 +200,7 @@ class Trial:
     def cut(self, side: Sequence[str], cut: Cut, for_s: float) -> None:
         """Cut some of the links between the stations of `side` and the others.
 
-        The contract has no such fault, so the record has the partition of which it is a part.
+        A fault file has no such fault, so the record has the partition of which it is a part.
         """
         fault, world = Fault(self.now_s, "isolate", nodes=tuple(side), for_s=for_s), self.world
 

@@ -1,4 +1,4 @@
-"""Checks promise 1: every call gets an answer that the contract allows, and no admitted job vanishes.
+"""Checks promise 1: every call gets an answer that the API documents, and no admitted job vanishes.
 
 A 503 and a timeout are always allowed. After either, a submission may or may not have taken effect.
 """
@@ -26,7 +26,7 @@ def check_answers(audit: Audit, log: JobLog) -> None:
         if (call.call, call.code) == ("product", 410):
             wrong = _wrong_removal(audit, log, call)
         elif call.code not in _CODES[call.call]:
-            wrong = "which the contract does not allow"
+            wrong = "which the API does not allow"
         elif call.call == "submit":
             wrong = _wrong_submit(log, call)
         else:

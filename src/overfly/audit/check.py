@@ -1,4 +1,4 @@
-"""`overfly check`: checks the record of a run against the contract.
+"""`overfly check`: checks the record of a run against the promises.
 
 Nearly every rule is about one job, so jobs are checked first, in batches (see `batch.py`). The use of cameras,
 processors, links and stores is then checked across jobs, from what the batches have found. In a large record the

@@ -24,7 +24,7 @@ EXPIRY_S = 6 * 3600
 SINGLE_LIMITS = ((3 * 3600, 3), (2 * 3600, 24))
 """How long data may have only one holder, each with the number of chances to copy it that make that time too long.
 
-The contract sets no limit, so the check treats a longer wait as a copy that is never made. A satellite needs one chance
+The promise sets no limit, so the check treats a longer wait as a copy that is never made. A satellite needs one chance
 to learn of the loss and one to send the copy, and the third is a margin. One that has many chances must be quicker.
 
 A contact that other jobs have filled counts toward the first limit, since the copy may take their time.

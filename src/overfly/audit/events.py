@@ -398,7 +398,7 @@ class Call(Struct, gc=False):
     reason: str | None = None
     sha256: str | None = None
     line: int | None = None
-    """The line of the workload that a submission carries, counted from 0. The contract does not require it."""
+    """The line of the workload that a submission carries, counted from 0. A record may lack it."""
 
     def __str__(self) -> str:
         return f"{self.call} at {self.site} ({self.sent:.1f} to {self.returned:.1f} s)"
@@ -461,6 +461,8 @@ def _decoded(path: Path, decode: Callable[[bytes], T]) -> Iterator[T]:
         try:
             yield decode(line)
         except msgspec.ValidationError as error:
-            raise InputError(f"{path}, line {number}: {error}. It must follow the contract.") from None
+            raise InputError(
+                f"{path}, line {number}: {error}. The reference lists each event's fields."
+            ) from None
         except UNDECODABLE as error:
             torn = f"{path}, line {number}: {error}"

@@ -1,7 +1,7 @@
 """Checks the flight limits, where a fleet has them: the time to turn between captures, and the batteries' reserves.
 
 A capture or a step that was abandoned or killed counts for as long as it ran. A step that was suspended by a
-pause is counted from its start to its end, which is the stricter reading of the contract. The captures of one exposure
+pause is counted from its start to its end, which is the stricter reading of the rules. The captures of one exposure
 count once, by its aim.
 """
 

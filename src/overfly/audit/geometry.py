@@ -1,4 +1,4 @@
-"""Computes the contract's geometry directly from SGP4: positions, view angles, elevations and the Sun's direction.
+"""Computes the world's geometry directly from SGP4: positions, view angles, elevations and the Sun's direction.
 
 Nothing is shared with the code that plans. Vectors are Earth-fixed, in km, one to a row.
 """

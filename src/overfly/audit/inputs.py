@@ -1,4 +1,4 @@
-"""Checks section 8 of the contract for a *reader*, which is a job that has other jobs' products as inputs.
+"""Checks the rules for a *reader*, which is a job that has other jobs' products as inputs.
 
 - It was admitted only if each such *source* had been.
 - A `product` step yields only after its source is delivered, at a station that had the product or had it sent.

@@ -1,4 +1,4 @@
-"""Checks section 8 of the contract for the orders that have shared tiles.
+"""Checks the rules for the orders that have shared tiles.
 
 - `submitted.jsonl` and the `pooled` events say what was run, and an order without such an event was run as it is.
 - A cell is a job of one tile, and all lie on one grid.

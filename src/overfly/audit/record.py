@@ -335,7 +335,7 @@ def _read_summary(path: Path) -> Summary:
     try:
         summary = msgspec.json.decode(b"".join(read_lines(path)), type=Summary)
     except UNDECODABLE as error:
-        raise InputError(f"{path}: {error}. It must have the fields that the contract lists.") from None
+        raise InputError(f"{path}: {error}. It must have the fields that a run writes.") from None
     if summary.speed <= 0 and not summary.simulated:
         raise InputError(f"{path}: speed is {summary.speed}. It must be positive.")
     return summary

@@ -1,4 +1,4 @@
-"""The tolerances in time and size that the contract allows when a run is checked."""
+"""The tolerances in time and size that are allowed when a run is checked."""
 
 from typing import NamedTuple
 

@@ -13,7 +13,7 @@ Figure = float | None
 class Rule(StrEnum):
     """A rule of the check.
 
-    The text before the dot names the promise, or the part of the contract, that it belongs to.
+    The text before the dot names the promise, or the group of rules, that it belongs to.
     """
 
     CONTACT = "world.contact"

@@ -82,7 +82,8 @@ _ORDERING = "Order from a running fleet"
 _SPREADING = "Run a fleet on many hosts"
 _LOOKING = "Inspect jobs, runs and contact plans"
 
-_add(app, demo.demo, first_files.init, fleet.up, fleet.run, fleet.simulate, fleet.check, panel=_RUNNING)
+_add(app, demo.demo, first_files.init, first_files.examples, panel=_RUNNING)
+_add(app, fleet.up, fleet.run, fleet.simulate, fleet.check, panel=_RUNNING)
 _add(app, study.study, export.export, panel=_RUNNING)
 _add(app, backups.backup, backups.restore, backups.accept_loss, backups.reclaim, panel=_RUNNING)
 _add(app, order.order, jobs.submit, jobs.list_jobs, keys.status, panel=_ORDERING)

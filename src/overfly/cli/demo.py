@@ -21,8 +21,9 @@ from overfly.model.inputs.own_files import refuse_taken
 if TYPE_CHECKING:
     from overfly.workloads.workload import Submission
 
-FLEETS = Path(__file__).with_name("fleets")
-"""Links to the example fleets, which a wheel holds as copies."""
+SHIPPED = Path(__file__).with_name("shipped")
+"""Links to the files in the repository's `examples/` and `deploy/`, which a wheel holds as copies."""
+FLEETS = SHIPPED / "examples"
 _MARK = "demo.sha256"
 """This file marks a folder as the demo's, and has the checksum of the fleet file that the demo wrote there."""
 KESTREL_CORES = 16

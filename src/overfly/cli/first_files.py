@@ -1,4 +1,4 @@
-"""`overfly init`: writes a fleet and an area, so that a first order needs nothing but the wheel."""
+"""`overfly init` and `overfly examples`: write the files that somebody who has only the wheel needs to start."""
 
 import os
 import shlex
@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-from overfly.cli.demo import FLEETS
+from overfly.cli.demo import FLEETS, SHIPPED
 from overfly.cli.options import AsJson
 from overfly.cli.output import show
 from overfly.model.errors import InputError
@@ -18,11 +18,7 @@ def init(
 ) -> None:
     """Write a small fleet and an area to start from."""
     fleet, area = folder / "fleet.toml", folder / "harbour.geojson"
-    for path in filter(os.path.lexists, (fleet, area)):
-        raise InputError(f"{path}: is there already, and is never overwritten; name another folder")
-    folder.mkdir(parents=True, exist_ok=True)
-    fleet.write_bytes((FLEETS / "tutorial.toml").read_bytes())
-    area.write_bytes((FLEETS / area.name).read_bytes())
+    _copy({fleet: FLEETS / "tutorial.toml", area: FLEETS / area.name})
     data = ["--data", str(folder / "data")]
     start = shlex.join(["overfly", "up", "--fleet", str(fleet), *data])
     order = shlex.join(
@@ -33,3 +29,23 @@ def init(
         f"Start the fleet, and then order from another terminal:\n  {start}\n  {order}",
         as_json,
     )
+
+
+def examples(
+    folder: Annotated[Path, typer.Argument(help="Where the two folders go.")] = Path(),
+    as_json: AsJson = False,
+) -> None:
+    """Write the manual's example files to examples/, and the alert rules, dashboard and service file to deploy/."""
+    sources = {folder / source.relative_to(SHIPPED): source for source in sorted(SHIPPED.glob("*/*"))}
+    _copy(sources)
+    written = [str(path) for path in sources]
+    show({"files": written}, "\n".join(written), as_json)
+
+
+def _copy(sources: dict[Path, Path]) -> None:
+    """Write each file from its source, or none of them if any is there already."""
+    for path in filter(os.path.lexists, sources):
+        raise InputError(f"{path}: is there already, and is never overwritten; name another folder")
+    for path, source in sources.items():
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(source.read_bytes())

@@ -183,5 +183,5 @@ def _mean_level(spans: Sequence[Sequence[float]] | Sequence[float], edges_s: Flo
 
 
 def rank(values: Floats, percent: float) -> float:
-    """Return a percentile by nearest rank, as the contract counts it. Returns NaN if there are no values."""
+    """Return a percentile by nearest rank. Returns NaN if there are no values."""
     return float(np.sort(values)[math.ceil(percent * len(values) / 100) - 1]) if len(values) else math.nan

@@ -10,7 +10,7 @@ it was lifted.
 
 A reboot or a dropout is one fault for each of the host's nodes, and lasts until that node next logs `started`.
 `isolate` cuts the hosts' stations off from all other stations. It cannot be used on hosts with satellites: the
-satellites of one host would still reach each other, and the contract has no such fault.
+satellites of one host would still reach each other, and a fault file has no such fault.
 """
 
 from collections.abc import Mapping, Sequence

@@ -20,12 +20,12 @@ def test_it_writes_every_file_that_the_guides_name_and_all_of_deploy(tmp_path: P
     guides = "".join((ROOT / f"docs/{page}.md").read_text() for page in GUIDES)
     named = set(re.findall(r"\b(?:examples|deploy)/[\w-]+\.\w+", guides))
     assert {"examples/port.geojson", "deploy/grafana.json"} <= named
-    assert write_examples(tmp_path) == 0
+    assert write_examples(tmp_path) == write_examples(tmp_path) == 0
     for name in named | {f"deploy/{path.name}" for path in (ROOT / "deploy").iterdir()}:
         assert (tmp_path / name).read_bytes() == (ROOT / name).read_bytes()
 
 
-def test_it_writes_nothing_if_one_file_is_there_already(tmp_path: Path) -> None:
+def test_it_writes_nothing_if_one_file_has_been_edited(tmp_path: Path) -> None:
     (tmp_path / "examples").mkdir()
     (mine := tmp_path / "examples/tutorial.toml").write_text("mine")
     assert write_examples(tmp_path) == 2

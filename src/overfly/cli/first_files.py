@@ -37,9 +37,13 @@ def examples(
 ) -> None:
     """Write the manual's example files to examples/, and the alert rules, dashboard and service file to deploy/."""
     sources = {folder / source.relative_to(SHIPPED): source for source in sorted(SHIPPED.glob("*/*"))}
-    _copy(sources)
-    written = [str(path) for path in sources]
-    show({"files": written}, "\n".join(written), as_json)
+    _copy({path: source for path, source in sources.items() if not _is_copy(path, source)})
+    files = [str(path) for path in sources]
+    show({"files": files}, "\n".join(files), as_json)
+
+
+def _is_copy(path: Path, source: Path) -> bool:
+    return path.is_file() and path.read_bytes() == source.read_bytes()
 
 
 def _copy(sources: dict[Path, Path]) -> None:

@@ -17,6 +17,7 @@ nav:
       - docs/README.md
       - docs/tutorial.md
       - docs/concepts.md
+      - docs/glossary.md
       - docs/promises.md
       - docs/limits.md
       - docs/known-issues.md

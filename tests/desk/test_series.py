@@ -12,12 +12,15 @@ import rasterio
 from overfly.imaging.new_change import LOOKS_TAG, REMOVED_TAG
 from overfly.model import codec
 from overfly.model.calls.principal import Principal
+from overfly.orders.baselines import tiles_in
 from overfly.orders.order import Order, StandingOrder
+from overfly.orders.recipes import Terms
 from overfly.runtime.etcd.state import encode_commit
 from tests.desk.test_clerk import HOUR_S, NO_ROOM, periods, place, place_standing, played
 from tests.desk.test_edits import WATCH, ask
 from tests.desk.world import EPOCH, World
 from tests.imaging.test_change import all_over, fleet_with, marks, opened, product_of
+from tests.imaging.test_change_since import history_of
 from tests.imaging.test_imagery import CLOUD, DAY_S, FELLED, FOREST
 
 AREA = [10, 1, 10.1, 1.1]
@@ -180,3 +183,30 @@ async def test_a_standing_order_that_was_stored_with_earlier_looks_goes_on_from_
     assert [(it.steps[0].baseline_s, it.steps[0].before_baseline) for it in world.admitted.values()] == [
         baseline
     ] * 2
+
+
+@played
+async def test_the_parts_of_an_order_since_a_product_have_its_tiles_times_or_are_refused() -> None:
+    def baselines_s(key: str) -> list[list[float | None]]:
+        jobs = (job for job in world.admitted.values() if job.key.startswith(key))
+        return [[step.baseline_s for step in job.steps if step.op == "capture"] for job in jobs]
+
+    world, area, border = World(), [10, 1, 10.3, 1.1], [10.1, 1, 10.2, 1.05]
+    await ask(world, "POST", "/v1/orders", key="first", recipe="mosaic", area=area)
+    await world.play(HOUR_S)
+    terms = Terms().since(tiles_in(history_of(*world.admitted.values(), 10, 500)))
+    since = msgspec.to_builtins({"baseline_s": terms.baseline_s, "baseline_tiles": terms.baseline_tiles})
+    with pytest.raises(httpx.HTTPStatusError, match="422") as refusal:
+        await ask(world, "POST", "/v1/orders", key="once", recipe="change", area=border, **since)
+    assert "490 s apart" in refusal.value.response.text
+    await ask(world, "POST", "/v1/orders", key="once", recipe="change", area=area, **since)
+    watch = {"key": "watch", "recipe": "change", "area": area, "schedule": "FREQ=HOURLY;INTERVAL=4;COUNT=3"}
+    await ask(world, "POST", "/v1/standing-orders", **watch, **since)
+    await world.play(HOUR_S)
+    with pytest.raises(httpx.HTTPStatusError, match="422"):
+        await ask(world, "PATCH", WATCH, area=border)
+    assert (await ask(world, "PATCH", WATCH, priority="urgent")).json()["series"] == 1
+    await world.play(4 * HOUR_S)
+    assert (await ask(world, "PATCH", WATCH, baseline_s=10)).json()["series"] == 2
+    await world.play(4 * HOUR_S)
+    assert (baselines_s("once"), baselines_s("watch")) == ([[10, 500]], [[10, 500], [10, 500], [10, 10]])

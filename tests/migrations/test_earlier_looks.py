@@ -5,6 +5,7 @@ from overfly.model.jobs.history import JobHistory
 from overfly.model.jobs.job import JobRecord
 from overfly.model.jobs.job_format import job_to_json
 from overfly.model.jobs.plan import Target
+from overfly.orders.baselines import tiles_in
 from overfly.orders.recipes import Terms
 
 SIGHT = {
@@ -36,7 +37,7 @@ def test_a_history_with_earlier_looks_opens_whole_and_can_be_looked_back_to() ->
     }
     history = codec.decode(stored(old), JobHistory)
     assert job_to_json(history.job)["steps"] == [step]
-    assert Terms().since([history]).baseline_s == 70
+    assert Terms().since(tiles_in(history)).baseline_s == 70
     again = codec.decode(codec.encode(history), dict)
     assert (again["captures"], again["job"]["steps"][0]["earlier"]) == ([SIGHT], EARLIER)
 

@@ -94,8 +94,8 @@ def still_needed(orders: Sequence[Order], standing_orders: Iterable[StandingOrde
     return {key for keys in latest.values() for key in keys[:_KEPT_PERIODS]}
 
 
-def _baseline(terms: Terms) -> tuple[float | None, bool]:
-    return terms.baseline_s, terms.before_baseline
+def _baseline(terms: Terms) -> object:
+    return terms.baseline_s, terms.before_baseline, terms.baseline_tiles
 
 
 def _chain(order: Order) -> object:

@@ -81,6 +81,12 @@ def tile_bounds(lat: float, lon: float) -> Bounds:
     return Bounds(west, max(lat - half_lat, -90.0), west + 2 * half_lon, min(lat + half_lat, 90.0))
 
 
+def is_same_ground(one: Framed, other: Framed) -> bool:
+    """Return whether two tiles have more in common than an edge."""
+    east_deg = wrap_lon(one.lon - other.lon) / lon_stretch(one.lat)
+    return max(abs(one.lat - other.lat), abs(east_deg)) < 0.9 * TILE_DEG
+
+
 def window_of(shot: Framed) -> Bounds:
     """Return the ground that the camera reads out: the box around the shot's outline, or else its whole tile."""
     if not shot.outline:

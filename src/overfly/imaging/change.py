@@ -10,11 +10,11 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from overfly.imaging.baseline import Past, drawn_at, drawn_on, earlier_captures, stated_baseline
-from overfly.imaging.camera import TILE_DEG, window_of
+from overfly.imaging.camera import is_same_ground, window_of
 from overfly.imaging.change_bands import DIFFERENCE, LEAST_MARKED, UNCHANGED, Quality, compare
 from overfly.imaging.clouds import cloud_of, without
 from overfly.imaging.extent import extent_of
-from overfly.imaging.grid import Grid, lon_stretch, union, wrap_lon
+from overfly.imaging.grid import Grid, lon_stretch, union
 from overfly.imaging.making import Making
 from overfly.imaging.operations import Context, masked_by, mosaic
 from overfly.imaging.raster import NEAR_INFRARED, Raster, Shot, Words, as_pixels, blank
@@ -29,8 +29,6 @@ _BLURRED_GRAINS = 1.4
 """The reach of the blur under which a change must still show, in the largest pixels that an input has gone through."""
 _WHOLE = 240
 """A pixel counts as whole if an input has data for so many 255ths of it."""
-_SAME_GROUND_DEG = 0.9 * TILE_DEG
-"""Captures whose centres are nearer than this both ways are of the same ground. Others at most share an edge."""
 
 
 def change(inputs: Sequence[Raster], context: Context) -> Raster:
@@ -261,9 +259,7 @@ def _captured_twice(inputs: Sequence[Raster], grid: Grid) -> NDArray[np.bool_]:
     covered = {shot: list(covered_by(shot, grid)) for shot in held_by}
     twice = np.zeros((grid.height, grid.width), np.bool_)
     for one, other in combinations(held_by, 2):
-        east_deg = wrap_lon(one.lon - other.lon) / lon_stretch(one.lat)
-        is_same_ground = max(abs(one.lat - other.lat), abs(east_deg)) < _SAME_GROUND_DEG
-        if is_same_ground and len(held_by[one] | held_by[other]) > 1:
+        if is_same_ground(one, other) and len(held_by[one] | held_by[other]) > 1:
             for (rows, columns), (other_rows, other_columns) in product(covered[one], covered[other]):
                 twice[_overlap(rows, other_rows), _overlap(columns, other_columns)] = True
     return twice

@@ -6,22 +6,22 @@ Every recipe captures each tile, masks its clouds and rectifies it, and then joi
 import secrets
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import datetime
-from typing import TYPE_CHECKING, Literal
+from typing import TYPE_CHECKING, Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from overfly.model.codec import Extensible
 from overfly.model.errors import InputError
-from overfly.model.inputs.fields import suggestion
-from overfly.model.jobs.history import JobHistory
-from overfly.model.jobs.job import CAPTURE, CLOUD_MASK, DOWNLINK, IfCloudy, Job, Start, Step
+from overfly.model.inputs.fields import Latitude, Longitude, suggestion
+from overfly.model.jobs.job import CAPTURE, CLOUD_MASK, DOWNLINK, IfCloudy, Job, PastTime, Start, Step
 from overfly.model.jobs.job_format import DAYLIGHT_DEG, DEFAULT_DEADLINE_S
 
 if TYPE_CHECKING:
     from overfly.orders.areas import Tile
 
 TILE_MB = 3000.0
+MAX_BASELINE_TILES = 256
 _FOR_EACH_TILE = {"mask": CLOUD_MASK, "ortho": "orthorectify"}
 
 
@@ -54,6 +54,15 @@ def recipe_named(name: str) -> Recipe:
     return RECIPES.get(name) or Recipe(f"What the plug-in {name} makes of the mosaic.", ("mosaic", name))
 
 
+class BaselineTile(Extensible, frozen=True, array_like=True):
+    """One capture of the product from which a `change` is measured."""
+
+    bbox: tuple[Longitude, Latitude, Longitude, Latitude]
+    time_s: PastTime
+    layer: int = 0
+    """Where two overlap, the product shows the higher. Of equal ones it may show either."""
+
+
 class Terms(Extensible, frozen=True, kw_only=True):
     """The options of an order, besides its recipe and area. The fields are those of a job and its captures."""
 
@@ -79,13 +88,20 @@ class Terms(Extensible, frozen=True, kw_only=True):
     """Whether a small picture of each capture comes down at once."""
     own_captures: bool = False
     """Whether the parts of an order never share tiles with others, however crowded their place."""
+    baseline_tiles: Annotated[tuple[BaselineTile, ...], Meta(max_length=MAX_BASELINE_TILES)] = ()
+    """An earlier product's captures, if their times differ. `baseline_s` then holds only where there is none."""
 
-    def since(self, histories: Sequence[JobHistory]) -> "Terms":
-        """Return these terms for a `change` whose baseline is the first capture of some delivered jobs."""
-        times_s = [task.start_s for history in histories for task in history.tasks if task.op == CAPTURE]
-        if not times_s:
+    def since(self, tiles: Sequence[BaselineTile]) -> "Terms":
+        """Return these terms for a `change` that is measured from the product with these captures."""
+        if not (times_s := {tile.time_s for tile in tiles}):
             raise InputError("that product's history does not say when it was captured; give a time instead")
-        return replace(self, baseline_s=round(min(times_s), 3), before_baseline=False)
+        if len(tiles) > MAX_BASELINE_TILES:
+            raise InputError(f"that product has over {MAX_BASELINE_TILES} captures; give a time instead")
+        return replace(self.since_time(min(times_s)), baseline_tiles=tuple(tiles) if len(times_s) > 1 else ())
+
+    def since_time(self, time_s: float) -> "Terms":
+        """Return these terms for a `change` that is measured from one mission time."""
+        return replace(self, baseline_s=time_s, before_baseline=False, baseline_tiles=())
 
 
 DEFAULT_TERMS = Terms()
@@ -122,14 +138,13 @@ def job_over(tiles: Iterable["Tile"], recipe: str, terms: Terms) -> Job:
         window=terms.window,
         max_off_nadir_deg=terms.max_off_nadir_deg,
         max_cloud_percent=terms.max_cloud_percent,
-        baseline_s=terms.baseline_s,
         before_baseline=terms.before_baseline,
     )
-    for number, tile in enumerate(tiles):
+    tiles = list(tiles)
+    for number, (tile, baseline_s) in enumerate(zip(tiles, baselines_of(tiles, terms), strict=True)):
+        size_mb = terms.tile_mb * round(tile.share, 12)
         steps.append(
-            replace(
-                capture, id=f"cap{number}", size_mb=terms.tile_mb * round(tile.share, 12), **tile._asdict()
-            )
+            replace(capture, id=f"cap{number}", size_mb=size_mb, baseline_s=baseline_s, **tile._asdict())
         )
         for name, op in _FOR_EACH_TILE.items():
             steps.append(Step(f"{name}{number}", op, (steps[-1].id,)))
@@ -140,6 +155,15 @@ def job_over(tiles: Iterable["Tile"], recipe: str, terms: Terms) -> Job:
     key = new_key(recipe) if terms.key is None else terms.key
     given = terms.priority, terms.deadline_s, terms.not_before_s, terms.start, terms.if_cloudy
     return Job(key, tuple(steps), *given, preview=terms.preview)
+
+
+def baselines_of(tiles: Sequence["Tile"], terms: Terms) -> list[float | None]:
+    """Return the baseline of each tile of one job. Raise `InputError` if a tile would need several."""
+    if not terms.baseline_tiles:
+        return [terms.baseline_s] * len(tiles)
+    from overfly.orders.baselines import baselines_s  # loads GEOS, which most commands can do without
+
+    return [terms.baseline_s if it is None else it for it in baselines_s(tiles, terms.baseline_tiles)]
 
 
 def new_key(recipe: str) -> str:

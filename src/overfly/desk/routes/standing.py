@@ -191,6 +191,7 @@ async def _edited(
         "paused": old.status == "paused",
         "width_km": old.width_km,
         "before_baseline": old.terms.before_baseline and "baseline_s" not in changes,
+        "baseline_tiles": () if "baseline_s" in changes else old.terms.baseline_tiles,
     }
     asked = _read(msgspec.to_builtins(codec.known_fields(old.terms) | kept) | changes)
     terms = replace(old.terms, **codec.known_fields(requests.terms_of(desk, asked)))

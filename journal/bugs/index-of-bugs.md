@@ -315,6 +315,7 @@
 | [a thumbnail's cloud was stated](a-thumbnails-cloud-was-stated.md) | a large capture's figure could be over the limit that it had met |
 | [a mask and an infinity were dropped](mask-and-infinity-dropped.md) | a plug-in's masked pixels became data, and `--from inf` called off every outage |
 | [`--since` took the first capture](since-took-the-first-capture.md) | a tile that was captured later showed a change that its product already had |
+| [a reader did not name the store](a-reader-did-not-name-the-store.md) | a job that an outage of the object store held up failed for an unknown cause |
 | [a tile had one baseline](a-tile-had-one-baseline.md) | one that lay over two earlier tiles showed an old change, or missed one |
 | [small clouds showed as growth](small-clouds-showed-as-growth.md) | an earlier scene was averaged before its cloud was looked for |
 | [a scene's edge showed change](a-scenes-edge-showed-change.md) | a scene that covered a part of a tile was averaged over too little ground |

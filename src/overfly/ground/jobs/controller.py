@@ -433,8 +433,10 @@ class JobController:
         self._setbacks.review_suspects(self.live, is_failing=True)
         blamed = self._replanner.blamed or self.live.revisions[-1].about
         cause = None if decision.names_its_cause else self._setbacks.cause(blamed, self.record, self.live)
+        in_store = self._supplies.held_up_by_store(self.live)
+        because = failures.StoreDown(in_store) if cause and in_store else cause
         tried = (error for tries in self.telemetry.passing_errors.values() for error in tries.values())
-        self._fail(failures.reason(decision.failure, cause, next(tried, None), self._landings.keepers()))
+        self._fail(failures.reason(decision.failure, because, next(tried, None), self._landings.keepers()))
 
     def _may_collect(self) -> bool:
         return self._fleet_state.now_s <= self._landings.last_s(self.record)

@@ -73,8 +73,18 @@ class Cause:
     was_cloudy: bool
 
 
+@dataclass(frozen=True)
+class StoreDown:
+    """The object store does not give the products of the jobs `sources`, so no plan could have delivered."""
+
+    sources: Sequence[str]
+
+
 def reason(
-    failure: Failure, cause: Cause | None = None, tried: StepError | None = None, keepers: Sequence[str] = ()
+    failure: Failure,
+    cause: Cause | StoreDown | None = None,
+    tried: StepError | None = None,
+    keepers: Sequence[str] = (),
 ) -> str:
     """Return what the client is told of a job that has failed.
 
@@ -113,7 +123,12 @@ def _what_failed(failure: Failure) -> str:
     assert_never(failure)
 
 
-def _what_set_it_back(cause: Cause) -> str:
+def _what_set_it_back(cause: Cause | StoreDown) -> str:
+    if isinstance(cause, StoreDown):
+        return (
+            f"the object store did not answer for the product of {min(cause.sources)!r}; "
+            "order again under a new key once it is back"
+        )
     parts = [f"set back by {', '.join(cause.nodes)}"] if cause.nodes else []
     if oversize := cause.oversize:
         parts.append(

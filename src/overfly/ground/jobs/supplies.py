@@ -53,18 +53,22 @@ class Supplies:
         now_s = self._state.now_s
         return [source for task, source in self._takings(live) if self._telemetry.awaits_source(task, now_s)]
 
+    def held_up_by_store(self, live: LiveJob) -> list[str]:
+        """Return the keys of the sources of which a site says that it waits for the object store."""
+        reports = self._telemetry.satellites
+        return [
+            source.key
+            for task, source in self._takings(live)
+            if task.node in reports and task.output in reports[task.node].behind
+        ]
+
     def waits_for_store(self, live: LiveJob) -> bool:
         """Return whether a site says that the object store holds an input up, and no new plan could mend anything.
 
         It could if the job has captures of its own, or if one of its stations has had a fault since its last plan.
         """
-        reports = self._telemetry.satellites
-        is_stalled = any(
-            task.node in reports and task.output in reports[task.node].behind
-            for task, _ in self._takings(live)
-        )
         return (
-            is_stalled
+            bool(self.held_up_by_store(live))
             and not any(task.target for task in live.plan.tasks)
             and not self._state.troubled_since(frozenset(live.relied_on), live.revisions[-1].at_s)
         )

@@ -3,6 +3,7 @@
 import hashlib
 import json
 import random
+import shlex
 import shutil
 import socket
 import time
@@ -18,9 +19,11 @@ from overfly.workloads.workload import Submission, write_workload
 from tests.cli.test_reclaim import station
 from tests.cluster.fleets import three_site_fleet
 from tests.fleets import JOB
+from tests.manual.pages import blocks
 from tests.manual.reader import Reader, reading
 from tests.new_orbits import Shift, write_changing_fleet
 from tests.pieces import cut
+from tests.ships import install_example, write_sea
 from tests.weather.files import write_grib
 
 pytestmark = pytest.mark.skipif(
@@ -158,6 +161,26 @@ def test_a_rehearsal_passes_the_check(tmp_path: Path, hosts: dict[str, str]) -> 
         await_idle(reader, "rehearsed")
         stop_all(reader)
     assert json.loads((tmp_path / "run/summary.json").read_text())["delivered"] == 1
+
+
+def test_the_example_detector_is_tried_and_ordered(tmp_path: Path) -> None:
+    bright, faint, outside = (23.61, 37.95), (23.62, 37.96), (23.66, 37.95)
+    write_sea(tmp_path / "scene.tif", (23.55, 37.9, 23.7, 38), {bright: 120, faint: 33, outside: 120})
+    [declared] = (it.text for it in blocks() if it.language == "toml" and "ships" in it.text)
+    [entry] = (line for line in declared.splitlines() if line.startswith("ships"))
+    with reading("plug-in", tmp_path) as reader:
+        reader.types(
+            f"export PYTHONPATH={shlex.quote(install_example(tmp_path / 'site'))}; overfly init my-fleet"
+        )
+        text = (fleet := tmp_path / "my-fleet/fleet.toml").read_text().replace("[op]\n", f"[op]\n{entry}\n")
+        fleet.write_text(f'{text}imagery = "../scene.tif"\n[[overfly.scene]]\ncloud = "none"\n')
+
+    def places(path: Path) -> list[list[float]]:
+        return sorted(it["geometry"]["coordinates"] for it in json.loads(path.read_text())["features"])
+
+    assert places(tmp_path / "ships.geojson") == [pytest.approx(it, abs=5e-4) for it in (bright, outside)]
+    [product] = (tmp_path / "ships").glob("*.geojson")
+    assert places(product) == [pytest.approx(bright, abs=5e-4)]
 
 
 def test_the_guides_that_need_no_fleet(tmp_path: Path) -> None:

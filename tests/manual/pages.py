@@ -29,6 +29,7 @@ WALKS = {
     ),
     "cluster": ("operations.md", "upgrading.md", "orbits.md", "recovery.md"),
     "rehearsal": ("operations.md: Rehearse faults",),
+    "plug-in": ("extending.md: Add an operation",),
     "no fleet": ("studies.md", "extending.md", "wire.md", "reference.md"),
 }
 """Each entry is a page, or one section that is taken out of its page."""

@@ -227,5 +227,8 @@ def _remade(imager: Imager, recipe: _Recipe, product_of: Callable[[str], bytes])
         elif step.op == PRODUCT:
             made[step.id] = as_taken(product_of(step.job), step.outline)
         else:
-            made[step.id] = imager.compute(step.op, [made[s] for s in step.inputs], size_mb, product=product)
+            inputs = [made[source] for source in step.inputs]
+            made[step.id] = imager.compute(
+                step.op, inputs, size_mb, product=product, parameters=step.parameters
+            )
     return made[job.product]

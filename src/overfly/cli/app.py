@@ -21,6 +21,7 @@ from overfly.cli import (
     incidents,
     jobs,
     keys,
+    op,
     orbits,
     order,
     orders,
@@ -42,7 +43,8 @@ from overfly.cli.exits import EXIT_CODES_HELP, Command, with_exit_codes
 
 def _add(group: typer.Typer, *commands: Callable[..., None], panel: str | None = None) -> None:
     for command in commands:
-        name = "list" if command.__name__.startswith("list_") else None  # `list` is Python's
+        name = "list" if command.__name__.startswith("list_") else None  # `list` is Python's, as is `try`
+        name = "try" if command.__name__ == "try_" else name
         group.command(name, cls=Command, rich_help_panel=panel)(
             with_exit_codes(with_address_options(command))
         )
@@ -169,6 +171,7 @@ _add_group(
     outages.remove,
     panel=_RUNNING,
 )
+_add_group("op", "Develop a plug-in.", op.try_, panel=_RUNNING)
 _add_group("fleet", "Change a running fleet.", orbits.change, orbits.list_versions, panel=_RUNNING)
 _add_group("orbits", "Give a running fleet new orbits.", orbits.update, orbits.list_versions, panel=_RUNNING)
 _add_group(

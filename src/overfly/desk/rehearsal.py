@@ -7,7 +7,7 @@ planner longest: a part that would be late stands for all that are as large at i
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from datetime import datetime, timedelta
 
 from msgspec.structs import replace
@@ -32,7 +32,10 @@ _LONGEST_LOAD = timedelta(hours=12)
 class Rehearsal:
     """Yields each dry run, whose answer the caller gives to `hear` before it takes the next."""
 
-    def __init__(self, order: Order, cuts: Sequence[Cut], epoch: datetime) -> None:
+    def __init__(
+        self, order: Order, cuts: Sequence[Cut], epoch: datetime, each_tile: Container[str] = ()
+    ) -> None:
+        self._each_tile = each_tile
         self.order, self._cuts, self._epoch = order, cuts, epoch
         """The order as it would be. A part has an `expected` once it has fitted, and otherwise a `reason` if tried."""
         self.planned: dict[int, tuple[Job, Quote]] = {}
@@ -69,7 +72,7 @@ class Rehearsal:
                 continue
             if cut.share >= late[place_of_part(cut)]:
                 continue
-            job = job_over(cut.tiles, order.recipe, progress.terms_of(order, part, now))
+            job = job_over(cut.tiles, order.recipe, progress.terms_of(order, part, now), self._each_tile)
             yield job, Rehearsed(order.key, len(self.planned), ahead_s)
             if isinstance(answer := self._answer, Quote):
                 self.planned[number] = job, answer

@@ -149,7 +149,9 @@ class Submitter:
             return None
         if number == len(order.parts):
             return await self._ground.submit(joining_job(replace(order, joined=part)), who, is_wanted)
-        job = job_over(cut.tiles, order.recipe, progress.terms_of(order, part, now))
+        job = job_over(
+            cut.tiles, order.recipe, progress.terms_of(order, part, now), self._ground.fleet.each_tile
+        )
         # The periods of a standing order are compared pixel by pixel, so each has captures of its own.
         if not (order.terms.own_captures or order.standing):
             merging = await self._pool.job_for(job, who, (now - self._ground.fleet.epoch).total_seconds())

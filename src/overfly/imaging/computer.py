@@ -57,10 +57,18 @@ class OnBoardComputer:
         size_mb = limited_mb(call.input_mb * cost.output_ratio * self._variation.size_factor(*name))
         work = Countdown(host, takes_s, call.start_s)
         if self._apart or self._imager.is_plug_in(call.op):
-            plug_in = host.plug_ins.run(PlugInCall(call.op, call.inputs, size_mb, call.product), work.end_s)
+            asked = PlugInCall(call.op, call.inputs, size_mb, call.product, call.parameters)
+            plug_in = host.plug_ins.run(asked, work.end_s)
             step = _Step(host, plug_in.result, takes_s, size_mb, plug_in)
         else:
-            compute = partial(self._imager.compute, call.op, call.inputs, size_mb, product=call.product)
+            compute = partial(
+                self._imager.compute,
+                call.op,
+                call.inputs,
+                size_mb,
+                product=call.product,
+                parameters=call.parameters,
+            )
             step = _Step(host, start_early(host, compute), takes_s, size_mb)
         if takes_s > call.booked_s + _ROUNDING_S:
             Countdown(host, call.booked_s, call.start_s).when_over(partial(step.overran.resolve, None))

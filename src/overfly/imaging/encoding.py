@@ -22,7 +22,7 @@ from numpy.typing import NDArray
 from overfly.imaging.grid import Bounds, Grid
 from overfly.imaging.making import Making
 from overfly.imaging.products_read import is_product, making_of_product, read_product
-from overfly.imaging.raster import BANDS, Band, Detections, Layers, Raster, Result, Shot, filled
+from overfly.imaging.raster import BANDS, Band, Detections, Detector, Layers, Raster, Result, Shot, filled
 from overfly.model import codec
 from overfly.model.jobs.job import CAPTURE
 
@@ -59,16 +59,26 @@ class _DetectionsHeader(_Header, tag=2):
     pass
 
 
+class _TileDetectionsHeader(_DetectionsHeader, tag=2):
+    """Every header of detections is read as this, but it is written only for those that have a `detector`."""
+
+    detector: Detector | None = None
+
+
 _LINEAGE_BYTES = 16
 _ALIGNMENT = 8
 """Kernels read whole pixels, so they start at a multiple of this many bytes."""
 _NO_RUNS = np.zeros(0, np.int64)
-_read_header = partial(codec.decode_bare, kind=_EnlargedHeader | _LayersHeader | _DetectionsHeader)
+_read_header = partial(codec.decode_bare, kind=_EnlargedHeader | _LayersHeader | _TileDetectionsHeader)
 
 
 def encode(result: Result, lineage: bytes, *, sparse: bool = False, making: Making | None = None) -> bytes:
     if isinstance(result, Detections):
-        return _joined(_DetectionsHeader(lineage, result.shots, 0), msgspec.json.encode(result.features))
+        fields = lineage, result.shots, 0
+        found = (
+            _TileDetectionsHeader(*fields, result.detector) if result.detector else _DetectionsHeader(*fields)
+        )
+        return _joined(found, msgspec.json.encode(result.features))
     values, runs = result.pixels if isinstance(result, Raster) else result.values, _NO_RUNS
     if sparse:
         has_data = result.has_data
@@ -99,7 +109,7 @@ def decode(data: bytes) -> Result:
     if isinstance(header, _LayersHeader):
         values = _image(body, header, len(header.bands), header.data_type, header.nodata)
         return Layers(values, header.grid, header.bands, header.nodata, header.shots)
-    return Detections(msgspec.json.decode(body), header.shots)
+    return Detections(msgspec.json.decode(body), header.shots, header.detector)
 
 
 def is_capture(data: bytes) -> bool:

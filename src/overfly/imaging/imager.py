@@ -12,10 +12,13 @@ captured, however that ground lies.
 Built-in operations run in the caller's process. A plug-in is imported and run only in a child process.
 """
 
+import faulthandler
+import operator
 from collections.abc import Callable, Collection, Sequence
 from functools import cache, partial
 from typing import Any
 
+import msgspec
 from msgspec.structs import replace
 
 from overfly.imaging import conditions
@@ -29,12 +32,13 @@ from overfly.imaging.feature_collection import write_collection
 from overfly.imaging.grid import Grid, grid_over, union, wrap_lon
 from overfly.imaging.making import Making, making_after
 from overfly.imaging.operations import Context, mosaic, orthorectify
-from overfly.imaging.plug_ins import checked, limits_of
+from overfly.imaging.plug_ins import Check, checked, limits_of
 from overfly.imaging.products_read import is_product
 from overfly.imaging.provenance import TileMaking
 from overfly.imaging.raster import (
     BANDS,
     Detections,
+    Detector,
     Layers,
     Raster,
     Result,
@@ -44,13 +48,16 @@ from overfly.imaging.raster import (
     blank,
     filled,
 )
-from overfly.imaging.registry import BUILT_IN, find_operation, not_installed
+from overfly.imaging.registry import BUILT_IN, check_signature, find_operation, not_installed
+from overfly.imaging.sightings import joined
 from overfly.imaging.streamed import StreamedCapture, stream_capture
 from overfly.imaging.terrain import Terrain
+from overfly.imaging.tracebacks import described, print_traceback
 from overfly.imaging.warp import window_around
 from overfly.model.errors import InputError, OverflyError, SceneUnreadable
-from overfly.model.fleets.fleet import Fleet, Yield
+from overfly.model.fleets.fleet import Fleet, OpCost, Yield
 from overfly.model.future import Future
+from overfly.model.inputs.parameters import Parameters, Value, arguments_of
 from overfly.model.jobs.job import ORTHORECTIFY
 from overfly.model.messaging.previews import COLOURS, MOST_PIXELS, Picture
 from overfly.model.ports import PlugInCall
@@ -65,6 +72,7 @@ Most of the first is for the empty pixels that a job may have, and few of those 
 """
 
 _Work = Callable[[list[Any], Context], Result]
+_Run = Callable[[Callable[[], bytes]], bytes]
 
 
 class PlugInProcess(LimitedProcess):
@@ -124,13 +132,16 @@ class Imager:
         clipped = seen * wholly_ordered(grid, shot)[..., None]
         return Picture(area.bbox, grid.width, grid.height, clipped.tobytes())
 
-    def compute(self, op: str, inputs: Sequence[bytes], size_mb: float, *, product: bool) -> bytes:
+    def compute(
+        self, op: str, inputs: Sequence[bytes], size_mb: float, *, product: bool, parameters: Parameters = ()
+    ) -> bytes:
         """Run operation `op` and return its output.
 
         `inputs` are earlier steps' outputs, or other jobs' products, in the step's order.
         """
+        call = PlugInCall(op, inputs, size_mb, product, parameters)
         if self.is_plug_in(op):
-            return self.start_plug_in(PlugInCall(op, inputs, size_mb, product)).result()
+            return self.start_plug_in(call).result()
         work = partial(_stand_in, self._ops[op].yields) if op in self._stand_ins else partial(_built_in, op)
         planned_bytes = self._pixels(size_mb) * BANDS
         input_bytes = max(
@@ -139,7 +150,7 @@ class Imager:
         try:
             # A few bytes of a header can describe an image of any size.
             with growing_by_at_most(round(MEMORY_BYTES + MEMORY_PER_BYTE * (input_bytes + planned_bytes))):
-                return self._apply(work, op, inputs, size_mb, product)
+                return self._apply(work, call)
         except (OverflyError, MemoryError, OSError):
             raise
         except (
@@ -153,27 +164,53 @@ class Imager:
     def is_plug_in(self, op: str) -> bool:
         return op not in BUILT_IN and op not in self._stand_ins
 
-    def start_plug_in(self, call: PlugInCall) -> PlugInProcess:
-        """Start a plug-in operation in a child process, and return that process without waiting for its result."""
+    def start_plug_in(
+        self, call: PlugInCall, check: Check = checked, run: _Run = operator.call
+    ) -> PlugInProcess:
+        """Start a plug-in operation in a child process, and return that process without waiting for its result.
+
+        A trial gives a `check` of its own for the plug-in's result, and a `run` that times the step in that process.
+        """
         warm_up()  # Otherwise each child would compile the kernels again, within the plug-in's time.
         cost, input_bytes = self._ops[call.op], sum(map(len, call.inputs))
 
         def run_plug_in(inputs: list[Any], context: Context) -> Result:
-            operation = find_operation(call.op)
+            faulthandler.enable()
+            operation, given = (
+                find_operation(call.op),
+                replace(context, keeps_resolution=cost.yields == "detections"),
+            )
             try:
-                result: object = operation(
-                    inputs, replace(context, keeps_resolution=cost.yields == "detections")
-                )
+                result: object = operation(inputs, given, **self._arguments(call))
             except SceneUnreadable:  # That is not the plug-in's fault, and may pass.
                 raise
             except Exception as error:
-                raise OverflyError(f"the plug-in for {call.op} failed: {error!r}") from error
-            return checked(call.op, result, cost, context, _shots_of(inputs), input_bytes)
+                print_traceback(error)
+                raise OverflyError(f"the plug-in for {call.op} failed: {described(error)}") from error
+            plain = check(call.op, result, cost, context, _shots_of(inputs), input_bytes)
+            if cost.each_tile and isinstance(plain, Detections):
+                return replace(plain, detector=_detector(self._name_of(call), inputs))
+            return plain
 
-        work = partial(self._apply, run_plug_in, call.op, call.inputs, call.size_mb, call.product)
+        work = partial(run, partial(self._apply, run_plug_in, call))
         return PlugInProcess(call.op, work, limits_of(cost, input_bytes + self._pixels(call.size_mb) * BANDS))
 
-    def _apply(self, work: _Work, op: str, inputs: Sequence[bytes], size_mb: float, product: bool) -> bytes:
+    def as_product(self, output: bytes) -> bytes:
+        """Return the GeoTIFF or GeoJSON of a step's output."""
+        return self._output(decode(output), b"", True)
+
+    def _arguments(self, call: PlugInCall) -> dict[str, Value]:
+        declared = self._ops[call.op].parameters if call.op in self._ops else {}
+        return arguments_of(call.op, declared, call.parameters, "fleet file, [op]")
+
+    def _name_of(self, call: PlugInCall) -> str:
+        """Return the operation with all of its parameters, so that other values give another lineage."""
+        arguments = self._arguments(call)
+        return call.op + (msgspec.json.encode(arguments).decode() if arguments else "")
+
+    def _apply(self, work: _Work, call: PlugInCall) -> bytes:
+        op, inputs, size_mb, product = call.op, call.inputs, call.size_mb, call.product
+        lineage = lineage_of(self._name_of(call), inputs)
         results = [self._decoded(data) for data in inputs]
         shots = _shots_of(results)
         ground, sparse = extent_of([window_of(shot) for shot in shots])
@@ -192,8 +229,8 @@ class Imager:
         making = making_after(op, context.pixels, makings, len(shots))
         if product and op == ORTHORECTIFY and isinstance(result, Raster) and _is_whole_tile(shots):
             tile = TileMaking(making, result.enlarged_from_deg)
-            return self._output(result, lineage_of(op, inputs), product, tile=tile)
-        return self._output(result, lineage_of(op, inputs), product, sparse=sparse, making=making)
+            return self._output(result, lineage, product, tile=tile)
+        return self._output(result, lineage, product, sparse=sparse, making=making)
 
     def _unlit(self, shots: Sequence[Shot]) -> frozenset[Shot]:
         """Where there is weather, only a capture in the dark has no note of its cloud."""
@@ -301,7 +338,7 @@ def check_ops(fleet: Fleet, *, stand_ins: bool = False) -> None:
         if name in BUILT_IN or name in excused:
             continue
         try:
-            LimitedProcess(partial(_import_plug_in, name), limits_of(cost, 0)).result()
+            LimitedProcess(partial(_import_plug_in, name, cost), limits_of(cost, 0)).result()
         except OverflyError as error:
             raise InputError(str(error)) from None
         except Misbehaved as error:
@@ -388,7 +425,7 @@ def _clipped(image: Raster | Layers) -> Raster | Layers:
 def _built_in(op: str, inputs: list[Any], context: Context) -> Result:
     """Run a built-in operation. `parse_job` has made sure that it gets rasters, or is a mosaic of detections."""
     if isinstance(inputs[0], Detections):
-        return Detections([feature for found in inputs for feature in found.features])
+        return joined(inputs)
     return BUILT_IN[op](inputs, context)
 
 
@@ -401,6 +438,12 @@ def _stand_in(yields: Yield, inputs: list[Any], context: Context) -> Result:
     return picture if yields == "raster" else picture.layers
 
 
-def _import_plug_in(op: str) -> bytes:
-    find_operation(op)
+def _detector(name: str, inputs: Sequence[Result]) -> Detector | None:
+    images = (given for given in inputs if not isinstance(given, Detections))
+    pixel_deg = max((image.grid.pixel_deg(image.area.north) for image in images), default=0)
+    return Detector(name, pixel_deg) if pixel_deg else None
+
+
+def _import_plug_in(op: str, cost: OpCost) -> bytes:
+    check_signature(op, find_operation(op), cost.parameters)
     return b""

@@ -1,7 +1,7 @@
 """The limits of a plug-in operation, and the checks that make its result safe for later steps."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, Literal, TypeVar
 
 import msgspec
@@ -12,7 +12,7 @@ from overfly.imaging.grid import MIN_PIXELS, Bounds, Grid
 from overfly.imaging.operations import Context
 from overfly.imaging.raster import BANDS, Band, Detections, Layers, Raster, Result, Shot, has_data
 from overfly.model.errors import OverflyError
-from overfly.model.fleets.fleet import OpCost
+from overfly.model.fleets.fleet import OpCost, Yield
 from overfly.model.messaging.real_sizes import SIZE_LIMIT
 from overfly.processes.limited import Limits
 
@@ -23,7 +23,7 @@ MEMORY_MB, MEMORY_MB_PER_MB = 1000, 20
 
 _MAX_BANDS = 32
 _DATA_TYPES = ("uint8", "int16", "uint16", "int32", "uint32", "float32", "float64")
-_KINDS = {"raster": Raster, "layers": Layers, "detections": Detections}
+KINDS: dict[Yield, type] = {"raster": Raster, "layers": Layers, "detections": Detections}
 _MIN_SPAN_DEG = 1e-4
 """The minimum extent of a plug-in result's grid or area, about 10 m. Resampling divides by that extent."""
 _MAX_NAME_CHARS = 200
@@ -31,6 +31,7 @@ _FARTHEST_LON = 540
 """A grid across the antimeridian runs on past 180 degrees, and so does what a plug-in draws on it."""
 
 _T = TypeVar("_T")
+Check = Callable[[str, object, OpCost, Context, Sequence[Shot], int], Result]
 
 
 class _Feature(Struct):
@@ -90,7 +91,7 @@ def _in_plain_types(result: object, cost: OpCost, shots: Sequence[Shot]) -> Resu
             return _layers(layers)
         case Detections() as detections, "detections":
             return _detections(detections, shots)
-    wanted = "a Raster" if cost.yields == "raster" else _KINDS[cost.yields].__name__
+    wanted = "a Raster" if cost.yields == "raster" else KINDS[cost.yields].__name__
     raise _Wrong(
         f"{wanted}, since `yields` is {cost.yields!r} in the fleet file, not {type(result).__name__}"
     )

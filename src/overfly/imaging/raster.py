@@ -77,11 +77,21 @@ class Layers(Struct, frozen=True):
         return has_data(self.values, self.nodata)
 
 
+class Detector(Struct, frozen=True, array_like=True):
+    """What found some detections, if that runs on each tile."""
+
+    name: str
+    """The operation with its parameters."""
+    pixel_deg: float
+
+
 class Detections(Struct, frozen=True):
     """Things that were found on the ground, as GeoJSON features in longitude and latitude."""
 
     features: list[dict[str, Any]]
     shots: tuple[Shot, ...] = ()
+    detector: Detector | None = None
+    """Overfly fills this in, so that `mosaic` can tell what two tiles both show."""
 
 
 class Raster(Struct, frozen=True):

@@ -1,11 +1,14 @@
 """Operations by name: the four built in, and plug-ins from the entry point group `overfly.operations`."""
 
-from collections.abc import Iterable
+import inspect
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from functools import cache
 from typing import TYPE_CHECKING
 
 from overfly.imaging.change import change
 from overfly.imaging.operations import Operation, cloud_mask, mosaic, orthorectify
+from overfly.imaging.tracebacks import described, print_traceback
 from overfly.model.errors import InputError
 
 if TYPE_CHECKING:
@@ -35,11 +38,24 @@ def find_operation(name: str) -> Operation:
     try:
         operation: Operation = installed[name].load()
     except Exception as error:
+        print_traceback(error)
         raise InputError(
-            f"fleet file, [op] {name}: its plug-in {installed[name].value} cannot be loaded ({error!r}). "
+            f"fleet file, [op] {name}: its plug-in {installed[name].value} cannot be loaded ({described(error)}). "
             "Mend or reinstall that package."
         ) from error
     return operation
+
+
+def check_signature(name: str, operation: Operation, parameters: Mapping[str, object]) -> None:
+    """Raise InputError unless a plug-in can be called with just the parameters that the fleet file declares."""
+    try:
+        with suppress(ValueError):  # A compiled function may have no signature.
+            inspect.signature(operation, follow_wrapped=False).bind([], None, **parameters)
+    except TypeError as error:
+        raise InputError(
+            f"fleet file, [op] {name}: its plug-in does not fit its `parameters` ({error}). "
+            "Declare those that the function takes after `inputs` and `context`."
+        ) from None
 
 
 def not_installed(names: Iterable[str]) -> list[str]:

@@ -18,6 +18,7 @@ from overfly.model.fleets.contact import Contact
 from overfly.model.fleets.file_description import FileDescription
 from overfly.model.fleets.fleet import Fleet, OpCost
 from overfly.model.future import Future
+from overfly.model.inputs.parameters import Parameters
 from overfly.model.jobs.plan import Output, PlanRequest, Proposal, Reservations
 from overfly.model.messaging.bundles import Bundle, ControlBundle, DataBundle
 from overfly.model.operations.cloud_forecast import CloudForecast
@@ -429,6 +430,7 @@ class PlugInCall(Struct, frozen=True):
     size_mb: float
     """The modelled size of the output."""
     product: bool
+    parameters: Parameters = ()
 
 
 class PlugIns(Protocol):
@@ -460,6 +462,7 @@ class StepCall(Struct, frozen=True):
     start_s: float
     booked_s: float
     """How long the plan expects the step to take."""
+    parameters: Parameters = ()
 
 
 class StepRun(Protocol):

@@ -1,10 +1,11 @@
 """Builds a job from an area and a recipe, such as "mosaic". The command line, the client and STAPI all use it.
 
 Every recipe captures each tile, masks its clouds and rectifies it, and then joins the tiles with its own steps.
+A detector that runs on each tile comes before they are joined.
 """
 
 import secrets
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from datetime import datetime
 from typing import TYPE_CHECKING, Annotated, Literal
 
@@ -13,8 +14,9 @@ from msgspec.structs import replace
 
 from overfly.model.codec import Extensible
 from overfly.model.errors import InputError
-from overfly.model.inputs.fields import Latitude, Longitude, suggestion
-from overfly.model.jobs.job import CAPTURE, CLOUD_MASK, DOWNLINK, IfCloudy, Job, PastTime, Start, Step
+from overfly.model.inputs.fields import Latitude, Longitude, shown, suggestion
+from overfly.model.inputs.parameters import Parameters, Value, arguments_of, parameters_of
+from overfly.model.jobs.job import CAPTURE, CLOUD_MASK, DOWNLINK, MOSAIC, IfCloudy, Job, PastTime, Start, Step
 from overfly.model.jobs.job_format import DAYLIGHT_DEG, DEFAULT_DEADLINE_S
 
 if TYPE_CHECKING:
@@ -23,17 +25,20 @@ if TYPE_CHECKING:
 TILE_MB = 3000.0
 MAX_BASELINE_TILES = 256
 _FOR_EACH_TILE = {"mask": CLOUD_MASK, "ortho": "orthorectify"}
+_ByStep = Mapping[str, Mapping[str, Value]]
 
 
 class Recipe(Struct, frozen=True):
     description: str
     joining: tuple[str, ...]
-    """The operations that combine the processed tiles, in order. The recipe is named after the last one."""
+    """The operations that combine the processed tiles, in order."""
+    for_each_tile: tuple[str, ...] = ()
+    """Those that run on each rectified tile before that."""
 
     @property
     def chain(self) -> tuple[str, ...]:
         """The operations that each capture goes through, in order."""
-        return *_FOR_EACH_TILE.values(), *self.joining
+        return *_FOR_EACH_TILE.values(), *self.for_each_tile, *self.joining
 
     @property
     def ops(self) -> set[str]:
@@ -49,8 +54,10 @@ RECIPES = {
 }
 
 
-def recipe_named(name: str) -> Recipe:
-    """Return one of `RECIPES`, or else the recipe of the plug-in with that name."""
+def recipe_named(name: str, each_tile: Container[str] = ()) -> Recipe:
+    """Return one of `RECIPES`, or else the recipe of that plug-in. `each_tile` is the fleet's."""
+    if name in each_tile:
+        return Recipe(f"What the plug-in {name} finds on each tile.", (MOSAIC,), (name,))
     return RECIPES.get(name) or Recipe(f"What the plug-in {name} makes of the mosaic.", ("mosaic", name))
 
 
@@ -90,6 +97,8 @@ class Terms(Extensible, frozen=True, kw_only=True):
     """Whether the parts of an order never share tiles with others, however crowded their place."""
     baseline_tiles: Annotated[tuple[BaselineTile, ...], Meta(max_length=MAX_BASELINE_TILES)] = ()
     """An earlier product's captures, if their times differ. `baseline_s` then holds only where there is none."""
+    parameters: dict[str, dict[str, Value]] = {}
+    """Values for the steps' parameters, by operation and name, such as `{"ships": {"contrast": 20}}`."""
 
     def since(self, tiles: Sequence[BaselineTile]) -> "Terms":
         """Return these terms for a `change` that is measured from the product with these captures."""
@@ -116,6 +125,19 @@ def at_resolution(resolution_m: float, recipe: str, terms: Terms, usual_m: Mappi
     return replace(terms, tile_mb=TILE_MB * (usual_m[recipe] / resolution_m) ** 2)
 
 
+def check_parameters(recipe: str, given: _ByStep, declared: _ByStep) -> None:
+    """Raise `InputError` unless an order's parameters fit those that the fleet has `declared`."""
+    for op, parameters in _by_step(recipe, given).items():
+        arguments_of(op, declared.get(op, {}), parameters, "parameters")
+
+
+def _by_step(recipe: str, given: _ByStep) -> dict[str, Parameters]:
+    chain = recipe_named(recipe).chain
+    for op in (op for op in given if op not in chain):
+        raise InputError(f"parameters: the recipe {recipe} has no step {shown(op)}; {suggestion(op, chain)}")
+    return {op: parameters_of(values, "parameters") for op, values in given.items()}
+
+
 def write_job(recipe: str, area: object, terms: Terms = DEFAULT_TERMS) -> Job:
     """Return the job that applies `recipe` to `area`, which is decoded GeoJSON.
 
@@ -128,8 +150,10 @@ def write_job(recipe: str, area: object, terms: Terms = DEFAULT_TERMS) -> Job:
     return job_over(tiles_of(area), recipe, terms)
 
 
-def job_over(tiles: Iterable["Tile"], recipe: str, terms: Terms) -> Job:
-    """Return the job for a recipe and a list of tiles."""
+def job_over(tiles: Iterable["Tile"], recipe: str, terms: Terms, each_tile: Container[str] = ()) -> Job:
+    """Return the job for a recipe and a list of tiles. `each_tile` is as for `recipe_named`."""
+    made = recipe_named(recipe, each_tile)
+    parameters = _by_step(recipe, terms.parameters)
     steps, ends = [], []
     capture = Step(
         "",
@@ -146,11 +170,11 @@ def job_over(tiles: Iterable["Tile"], recipe: str, terms: Terms) -> Job:
         steps.append(
             replace(capture, id=f"cap{number}", size_mb=size_mb, baseline_s=baseline_s, **tile._asdict())
         )
-        for name, op in _FOR_EACH_TILE.items():
-            steps.append(Step(f"{name}{number}", op, (steps[-1].id,)))
+        for name, op in (*_FOR_EACH_TILE.items(), *((f"{op}-", op) for op in made.for_each_tile)):
+            steps.append(Step(f"{name}{number}", op, (steps[-1].id,), parameters=parameters.get(op, ())))
         ends.append(steps[-1].id)
-    for op in (*recipe_named(recipe).joining, DOWNLINK):
-        steps.append(Step(op, op, tuple(ends)))
+    for op in (*made.joining, DOWNLINK):
+        steps.append(Step(op, op, tuple(ends), parameters=parameters.get(op, ())))
         ends = [op]
     key = new_key(recipe) if terms.key is None else terms.key
     given = terms.priority, terms.deadline_s, terms.not_before_s, terms.start, terms.if_cloudy
@@ -170,10 +194,12 @@ def new_key(recipe: str) -> str:
     return f"{recipe}-{secrets.token_hex(5)}"
 
 
-def recipe_of(job: Job) -> str | None:
-    """Return the name of the recipe that ends in the same operation as `job`, or None.
+def recipe_of(job: Job, each_tile: Container[str] = (), among: Container[str] = RECIPES) -> str | None:
+    """Return the name of the recipe that ends as `job` does, if it is `among` these.
 
     This also classifies jobs that were written by hand.
     """
-    op = job.step[job.product].op
-    return op if op in RECIPES else None
+    last = job.step[job.product]
+    before = {job.step[source].op for source in last.inputs}
+    op = min(before) if last.op == MOSAIC and len(before) == 1 and min(before) in each_tile else last.op
+    return op if op in among else None

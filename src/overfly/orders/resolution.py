@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterable
-from itertools import accumulate
+from itertools import accumulate, takewhile
 from operator import mul
 from statistics import median_high
 
@@ -23,9 +23,9 @@ def resolutions_m(fleet: Fleet) -> dict[str, float]:
     """Return the longest side of a pixel for each recipe that the fleet can serve, with tiles of `TILE_MB`."""
     resolutions = {}
     for name in (*RECIPES, *(op for op in fleet.ops if op not in BUILT_IN_OPS)):
-        if (recipe := recipe_named(name)).ops <= fleet.ops.keys():
-            # Detections have no pixels, so theirs are those of the mosaic in which they are found.
-            rasters = (op for op in recipe.chain if fleet.ops[op].yields != "detections")
+        if (recipe := recipe_named(name, fleet.each_tile)).ops <= fleet.ops.keys():
+            # Detections have no pixels, so theirs are those of the image in which they are found.
+            rasters = takewhile(lambda op: fleet.ops[op].yields != "detections", recipe.chain)
             product_mb = TILE_MB * math.prod(fleet.ops[op].output_ratio for op in rasters)
             resolutions[name] = TILE_M * math.sqrt(
                 fleet.settings.byte_scale * BANDS / max(1e6 * product_mb, 1e-9)
@@ -39,13 +39,14 @@ def joinable(fleet: Fleet, recipes: Iterable[str]) -> list[str]:
     Detections cannot be joined, since an object on a seam would count once for each part.
     """
     has_processors = any(station.processors for station in fleet.stations)
-    return [
-        it for it in recipes if has_processors and fleet.ops[recipe_named(it).chain[-1]].yields == "raster"
-    ]
+    return [it for it in recipes if has_processors and fleet.ops[it].yields == "raster"]
 
 
 def parts_mb(fleet: Fleet, recipes: Iterable[str]) -> dict[str, float]:
     """Return for each recipe the most that one part should capture, so that most satellites could take it."""
     room_mb = _SHARE_OF_STORE * median_high(fleet.plannable_storage_mb(it.name) for it in fleet.satellites)
-    ratios = {name: (fleet.ops[op].output_ratio for op in recipe_named(name).chain) for name in recipes}
+    ratios = {
+        name: (fleet.ops[op].output_ratio for op in recipe_named(name, fleet.each_tile).chain)
+        for name in recipes
+    }
     return {name: room_mb / sum(accumulate(its, mul, initial=1)) for name, its in ratios.items()}

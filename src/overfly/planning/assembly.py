@@ -126,6 +126,7 @@ def _tasks(draft: Draft, revision: int, residual: ResidualPlan | None) -> dict[s
             size_mb=graph.cut_mb[step.id],
             issued_s=issued_s,
             inputs=inputs,
+            parameters=step.parameters,
             target=Target(
                 step.lat,
                 step.lon,

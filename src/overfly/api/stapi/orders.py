@@ -167,7 +167,7 @@ class Orders:
         """Return the history of an order, or None. An answer with one of the codes `failing` is raised."""
         history = await awaited(self._service.history(key, holder_of(request)))
         if isinstance(history, JobHistory):
-            return history if recipe_of(history.job) else None
+            return history if recipe_of(history.job, self._service.fleet.each_tile) else None
         if history.code in failing:
             raise Failure(history)
         return JobHistory(history.record, Job(key, ()), (), (), ()) if history.record else None

@@ -76,7 +76,9 @@ class _Catalogue(AsyncBaseCoreClient):
     def __init__(self, keeper: CatalogueKeeper, fleet: FleetFacts) -> None:
         super().__init__(landing_page_id="overfly")
         self._keeper, self._fleet = keeper, fleet
-        self._collections = {name: recipe_named(name).description for name in fleet.resolution_m}
+        self._collections = {
+            name: recipe_named(name, fleet.each_tile).description for name in fleet.resolution_m
+        }
         self._collections[OTHER] = "The products of jobs that follow no recipe."
 
     async def all_collections(self, **given: Any) -> Any:

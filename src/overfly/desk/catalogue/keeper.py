@@ -26,6 +26,7 @@ from overfly.model.jobs.history import JobHistory
 from overfly.model.jobs.job import CAPTURE, JobRecord
 from overfly.model.timeouts import CALL_WALL_S, HUNG_WALL_S, SILENT_WALL_S, STUCK_WALL_S
 from overfly.orders.geojson import bbox_of
+from overfly.orders.recipes import recipe_of
 
 T = TypeVar("T")
 OTHER = "other"
@@ -130,8 +131,9 @@ class CatalogueKeeper:
     def _checked(
         self, record: JobRecord, history: JobHistory | None, item: Item, *, is_sketch: bool
     ) -> Listing:
-        op = history.job.step[history.job.product].op if history else OTHER
-        item = item | {"collection": op if op in self._ground.fleet.resolution_m else OTHER}
+        fleet = self._ground.fleet
+        recipe = recipe_of(history.job, fleet.each_tile, fleet.resolution_m) if history else None
+        item = item | {"collection": recipe or OTHER}
         listing = Listing(record.owner, item, is_sketch, record.ended_s or 0)
         facts_of(listing)  # Within the index, its error would undo the whole batch.
         return listing

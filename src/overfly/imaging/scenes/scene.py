@@ -55,11 +55,18 @@ _INFRARED_TROUBLES = {
 _GDAL_ERRORS = RasterioError, CPLE_BaseError
 
 
+class UnsettledScene(InputError):
+    """A scene leaves something open, which these `keys` of `[[overfly.scene]]` would settle."""
+
+    trouble: str
+    keys: str
+
+
 class Scene:
     """`tables` are the fleet file's `[[overfly.scene]]`. A file that cannot be used raises `InputError`."""
 
-    def __init__(self, path: Path, tables: Sequence[SceneKeys] = ()) -> None:
-        self.path, self.place = path, f"fleet file, [overfly] imagery: {path}"
+    def __init__(self, path: Path, tables: Sequence[SceneKeys] = (), place: str | None = None) -> None:
+        self.path, self.place = path, place or f"fleet file, [overfly] imagery: {path}"
         self._keys = keys = keys_for(path, tables)
         try:
             with (
@@ -81,8 +88,9 @@ class Scene:
                 self._codings = [coding_of(file, header, band, keys) for band in self._bands]
                 west, south, east, north = self._degrees(file)
                 self.bounds = Bounds(west, min(south, north), east + 360 * (east < west), max(south, north))
-                self._pixels_per_square_deg = (
-                    file.width * file.height / ((self.bounds.east - west) * abs(north - south) or 1)
+                self.pixels: int = file.width * file.height
+                self._pixels_per_square_deg = self.pixels / (
+                    (self.bounds.east - west) * abs(north - south) or 1
                 )
         except _GDAL_ERRORS as error:
             raise InputError(f"{self.place} cannot be read ({error}). Name a GeoTIFF.") from error
@@ -122,10 +130,12 @@ class Scene:
             yield
         except Unsettled as error:
             trouble, key = error.args
-            raise InputError(
+            refusal = UnsettledScene(
                 f"{self.place} {trouble}. Add these lines to the fleet file, with the values that are true of it:\n"
                 f"[[overfly.scene]]\nfiles = {json.dumps(self.path.name, ensure_ascii=False)}\n{key}"
-            ) from None
+            )
+            refusal.trouble, refusal.keys = trouble, key
+            raise refusal from None
 
     def overlaps(self, grid: Grid) -> bool:
         """Return whether the scene may have data within `grid`."""
@@ -251,6 +261,18 @@ class Scene:
             )
         if VEGETATION_CHANGE in file.descriptions:
             raise InputError(f"{self.place} is a change product, and does not show the ground. Use a mosaic.")
+
+
+def as_a_picture(path: Path) -> tuple[SceneKeys, ...]:
+    """Return the table that keeps the colours of a file of 8 bits without a scale, or none for any other file."""
+    with (
+        suppress(*_GDAL_ERRORS),
+        warnings.catch_warnings(action="ignore", category=NotGeoreferencedWarning),
+        rasterio.open(path) as file,
+    ):
+        if set(file.dtypes) == {"uint8"} and set(file.scales) == {1}:
+            return (SceneKeys(scale=1 / FULL_REFLECTANCE, offset=0),)
+    return ()
 
 
 def _ndvi(words: Words) -> NDArray[np.float64]:

@@ -15,6 +15,7 @@ from msgspec.structs import asdict, force_setattr, replace
 
 from overfly.model.fleets.product_store import ProductStoreSettings
 from overfly.model.inputs.fields import LARGEST, Latitude, Longitude, NonNegative, Positive, Table, Text
+from overfly.model.inputs.parameters import Value
 from overfly.model.jobs.artifact import Artifact
 from overfly.model.policy import Policy
 
@@ -258,6 +259,12 @@ class OpCost(Table, frozen=True):
     """How many times its declared size a plug-in's result may be. `real_sizes.py` bounds a chain of them."""
     yields: Yield = "raster"
     """The kind of result that a plug-in returns."""
+    # With this only a detector's finds leave each camera's satellite. It is off since the detector then sees nothing
+    # beyond its tile. Turn it on for things that are smaller than the tiles' overlap. See `journal/own-processing.md`.
+    each_tile: bool = False
+    """Whether an order runs this detector on each tile, and not on their mosaic."""
+    parameters: Annotated[dict[str, Value], Meta(description="a table of numbers, texts, true or false")] = {}
+    """The plug-in's keyword arguments that a job may set, each with its default, which also fixes its type."""
 
     def duration_s(self, output_mb: float) -> float:
         """Return how long a step takes, by these figures, that yields `output_mb` by them."""
@@ -483,6 +490,11 @@ class Fleet(Struct, frozen=True, dict=True):
     def off_duty(self, time_s: float) -> set[str]:
         """Return the nodes that take no new work, since they have yet to join or have been told to leave."""
         return {*self.leaving, *(node for node, from_s in self.joined.items() if time_s < from_s)}
+
+    @property
+    def each_tile(self) -> list[str]:
+        """The detectors that an order runs on each tile."""
+        return [op for op, cost in self.ops.items() if cost.each_tile]
 
     @cached_property
     def capabilities(self) -> dict[str, Capabilities]:

@@ -37,6 +37,7 @@ from overfly.model.fleets.fleet import (
 from overfly.model.fleets.scene_files import gather_scenes, scenes_at
 from overfly.model.inputs.decoding import decode_toml, read_text
 from overfly.model.inputs.fields import Table, Text, ZonedTime, convert, shown, suggestion
+from overfly.model.inputs.parameters import parameters_of
 from overfly.model.jobs.job import CAPTURE, DOWNLINK, PRODUCT
 from overfly.model.policy import Policy
 
@@ -248,6 +249,12 @@ def _parse(text: str, beside: Path | str, place: str) -> Fleet:
     for op in BUILT_IN_OPS:
         if op in fleet.ops and fleet.ops[op].yields != "raster":
             raise InputError(f"{place}, [op], [{op}]: a built-in operation has no `yields`; remove it")
+        if op in fleet.ops and fleet.ops[op].parameters:
+            raise InputError(f"{place}, [op], [{op}]: a built-in operation has no `parameters`; remove them")
+    for op, cost in fleet.ops.items():
+        parameters_of(cost.parameters, f"{place}, [op], [{op}]")
+        if cost.each_tile and cost.yields != "detections":
+            raise InputError(f'{place}, [op], [{op}]: `each_tile` needs `yields = "detections"`; remove it')
     if fleet.weather and fleet.weather.grib and isinstance(beside, Path):
         if not os.path.isfile(path := beside / fleet.weather.grib):  # noqa: PTH113 (`is_file` raises on a long name)
             raise InputError(f"{place}, [weather]: `grib` names {path}, which is not a file; check the path")

@@ -11,6 +11,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 from overfly.model.codec import Extensible
 from overfly.model.identity import FIRST_ERA, Era, JobId
 from overfly.model.inputs.fields import Latitude, Longitude
+from overfly.model.inputs.parameters import Parameters
 from overfly.model.operations.latency import Part
 
 CAPTURE = "capture"
@@ -71,6 +72,8 @@ class Step(Extensible, frozen=True, omit_defaults=True, gc=False):
     era: Era = FIRST_ERA
     yields: str = "raster"
     """That job's era, and the kind of its product. Admission fills in these two, and `size_mb`."""
+    parameters: Parameters = ()
+    """What a plug-in is given in place of the fleet file's defaults."""
 
     @property
     def source(self) -> JobId:

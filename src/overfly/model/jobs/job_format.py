@@ -29,6 +29,7 @@ from overfly.model.inputs.fields import (
     shown,
     suggestion,
 )
+from overfly.model.inputs.parameters import arguments_of, parameters_of
 from overfly.model.jobs.job import (
     CAPTURE,
     CLOUD_MASK,
@@ -194,6 +195,8 @@ class _OperationJson(Table, frozen=True):
         tuple[str, ...], _STEP_COUNT, Meta(description="a list of one or more step ids in quotes")
     ]
     """The ids of the steps that it reads. Later ones lie on top in a mosaic, and are the later state in a change."""
+    parameters: Annotated[dict[str, object], Meta(description='an object such as {"contrast": 20}')] = {}
+    """Values for any of the `parameters` that the fleet file declares for a plug-in."""
 
     def __post_init__(self) -> None:
         if len(set(self.inputs)) < len(self.inputs):
@@ -362,6 +365,10 @@ def _parse_step(raw: object, place: str, fleet: Fleet | None) -> Step:
     fields = msgspec.structs.asdict(convert(raw, kind, place))
     if window := fields.get("window"):
         fields["window"] = _parse_window(window, place)
+    if "parameters" in fields:
+        fields["parameters"] = given = parameters_of(fields["parameters"], place)
+        if fleet is not None and given:
+            arguments_of(step.op, fleet.ops[step.op].parameters if step.op in fleet.ops else {}, given, place)
     return Step(**fields)
 
 
@@ -484,7 +491,8 @@ def _step_to_json(step: Step) -> dict[str, object]:
     if step.op == PRODUCT:
         return {"id": step.id, "op": step.op, "job": step.job, **({"outline": rings} if rings else {})}
     if step.op != CAPTURE:
-        return {"id": step.id, "op": step.op, "inputs": list(step.inputs)}
+        parameters = {"parameters": dict(step.parameters)} if step.parameters else {}
+        return {"id": step.id, "op": step.op, "inputs": list(step.inputs), **parameters}
     names = (
         "lat",
         "lon",

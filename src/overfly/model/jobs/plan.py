@@ -13,6 +13,7 @@ from overfly.model.fleets.almanac import FIRST_VERSION
 from overfly.model.fleets.contact import BrokenContact
 from overfly.model.fleets.fleet import GROUND, Fleet
 from overfly.model.identity import FIRST_ERA, Era, JobId, first_revision
+from overfly.model.inputs.parameters import Parameters
 from overfly.model.jobs.job import Job, Outline
 from overfly.model.jobs.refusals import Obstacle, Refusal
 from overfly.model.jobs.sources import Source
@@ -120,6 +121,7 @@ class Task(Extensible, frozen=True, array_like=True, gc=False):
     """When this attempt was first commanded. A satellite that has restarted since then will not run it."""
     inputs: tuple[Output, ...] = ()
     target: Target | None = None
+    parameters: Parameters = ()
 
     @property
     def use(self) -> tuple[float, Point] | Output:

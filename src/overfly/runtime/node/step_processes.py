@@ -179,7 +179,11 @@ async def _serve(fleet: Fleet, connection: socket.socket) -> None:
         else:
             output = Future()
             try:
-                output.resolve(imager.compute(call.op, call.inputs, call.size_mb, product=call.product))
+                output.resolve(
+                    imager.compute(
+                        call.op, call.inputs, call.size_mb, product=call.product, parameters=call.parameters
+                    )
+                )
             except OverflyError as error:
                 output.fail(error)
         running[message.number] = output

@@ -1,6 +1,6 @@
 # What the bugs taught
 
-[Each bug has a page](index-of-bugs.md): how it showed, its cause, the fix, its test, and what the fix cost. There are over 330, and most are of a few kinds.
+[Each bug has a page](index-of-bugs.md): how it showed, its cause, the fix, its test, and what the fix cost. Most are of a few kinds.
 
 **What is inferred will be inferred wrongly.** Which fleet a disk belongs to, which of two jobs is the later, and whether a client has waited were all worked out from times,
 votes or words. Each guess needed another for its exceptions, as when [a foreign loss outvoted the archive](a-foreign-loss-outvoted-the-archive.md).

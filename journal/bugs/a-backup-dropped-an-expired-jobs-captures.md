@@ -1,5 +1,7 @@
 # A backup dropped the captures of a job that had just expired
 
+**Mechanism.** Backup and restore. **Harm.** Lost data.
+
 **Found by** a review of the code (model-run), during independent testing of the operator's tools.
 
 **How it showed.** A job that had expired, but was not yet archived, was backed up with its record alone. After a restore, a `change` since that job had no captures to look back to (P15.8).

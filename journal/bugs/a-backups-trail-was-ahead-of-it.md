@@ -1,5 +1,7 @@
 # A backup's audit trail told of changes that the backup lacked
 
+**Mechanism.** Backup and restore. **Harm.** Wrong answer.
+
 **Found by.** Independent testing of the operator's tools (model-run).
 
 **How it showed.** A product was deleted while a backup was taken. The restored fleet served it, though its own trail called it deleted.

@@ -1,5 +1,7 @@
 # A site that could not read a product kept its place
 
+**Mechanism.** Products on the ground. **Harm.** Lost data.
+
 **How it showed.** A site stored a product and could not read it back. It raised an alarm and was not ready, but no third site
 made a copy, so the product was on one good disk for as long as that site stayed up.
 

@@ -1,5 +1,7 @@
 # A job in a batch started later than it had asked
 
+**Mechanism.** Retries and the API. **Harm.** Wrong answer.
+
 **Found by** a review of the docs (model-run), as K24.
 
 **How it showed.** In a long batch, a job's `not_before_s` counted from its turn.

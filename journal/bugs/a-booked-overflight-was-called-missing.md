@@ -1,5 +1,7 @@
 # A booked overflight was called missing
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **Found by** independent testing of refusals (model-run).
 
 **How it showed.** Another job held the one overflight that was in time, 14 hours ahead. An order's part failed for good, since "too few satellites pass over its targets".

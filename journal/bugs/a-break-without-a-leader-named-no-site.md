@@ -1,5 +1,7 @@
 # A plan that broke while no site led named no site
 
+**Mechanism.** Blame. **Harm.** Wrong answer.
+
 **Found by** the swarm.
 
 **How it showed.** In seed 46305460, a job was hours late. Its only failures came after its deadline, and named only satellites, though its capture had long been on the ground.

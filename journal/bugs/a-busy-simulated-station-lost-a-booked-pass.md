@@ -1,5 +1,7 @@
 # A simulated station that was busy for a moment lost a booked pass
 
+**Mechanism.** The check and the tests. **Harm.** Other broken promise.
+
 **Found by.** The swarm, seed 2081302801.
 
 **How it showed.** Both ends pointed for a booked pass in a run without faults, and the pass carried nothing.

@@ -1,5 +1,7 @@
 # A cancellation missed a pass that new orbits had trimmed
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **Found by.** The swarm, seed 80303036.
 
 **How it showed.** A station had lost its disk, and so cancelled its passes as the first version has them. In a simulation, one whose end had been trimmed still carried a piece. For one whose start had been trimmed, the station logged a `missed_contact` about a healthy satellite.

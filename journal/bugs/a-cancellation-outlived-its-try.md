@@ -1,5 +1,7 @@
 # A cancellation was carried out after its try was over
 
+**Mechanism.** Retries and the API. **Harm.** Wrong answer.
+
 **Found by** a review of the code (model-run), during independent testing of the core.
 
 **How it showed.** A cancellation waited in a shard that was behind with its work. Its client got 503, and the job was cancelled afterwards (P11.14).

@@ -1,5 +1,7 @@
 # A burn that was called off was flown
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing of changes to a running fleet (model-run), as orbit 6.
 
 **How it showed.** A newer OEM called off two burns, and the satellite was still 634 km off between them.

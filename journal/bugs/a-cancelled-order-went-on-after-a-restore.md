@@ -1,5 +1,7 @@
 # An order that had been cancelled went on after a restore
 
+**Mechanism.** Backup and restore. **Harm.** Wrong answer.
+
 **Found by.** Independent testing of restores (model-run).
 
 **How it showed.** An order's parts were waiting for their quota when a backup was taken, and the order was then cancelled. After a restore without disks, the desk submitted them.

@@ -1,5 +1,7 @@
 # A change of the fleet file between starts was not in the audit trail
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** a review of the code (model-run), as K71.
 
 **How it showed.** Other links, hardware or tuning came with a start, and the trail said nothing.

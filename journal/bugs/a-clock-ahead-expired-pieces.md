@@ -1,5 +1,7 @@
 # A clock that jumped ahead deleted saved pieces
 
+**Mechanism.** Clocks. **Harm.** Lost data.
+
 **How it showed.** A satellite whose clock jumped past a job's expiry deleted its pieces at the next sweep. All the satellites of a host share its clock, and may have every copy.
 
 **Found by.** A tester of faults on real processes, reading the code.

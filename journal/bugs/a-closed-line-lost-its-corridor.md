@@ -1,5 +1,7 @@
 # A closed line lost its corridor
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **Found by** independent testing of the clients and connectors (model-run).
 
 **How it showed.** A route there and back with `--width-km 10` was reported as wholly delivered, with 4% of its corridor.

@@ -1,5 +1,7 @@
 # Collecting an ended term crashed its site
 
+**Mechanism.** Leaders and shards. **Harm.** Security hole, crash or hang.
+
 **How it showed.** In the outside fault check, a site crashed with `aclose(): asynchronous generator is already running`, and no traceback.
 
 **The cause.** A core's coroutines wait for its own futures, and those of an ended term are left to the garbage collector. If one waits inside an asynchronous generator, as a submission does

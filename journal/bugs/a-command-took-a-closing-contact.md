@@ -1,5 +1,7 @@
 # A command took a closing contact
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **Found by.** The swarm, in seed 52007384.
 
 **How it showed.** A job's plan broke with no fault, because its command came two minutes late.

@@ -1,5 +1,7 @@
 # A copy of a data folder deleted the original's products
 
+**Mechanism.** The object store and expiry. **Harm.** Lost data.
+
 **How it showed.** An operator copies a fleet's data for a trial, and deletes a product in the copy. The original's only copy of it left the object store. Two fleets that had stored the same object before 0.3.0 did the same to each other.
 
 **Found by.** A script on real processes (model-run).

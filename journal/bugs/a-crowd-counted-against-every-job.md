@@ -1,5 +1,7 @@
 # A job was refused for a crowd that came before it
 
+**Mechanism.** Blame. **Harm.** Other broken promise.
+
 **How it showed.** After a crowd, a job whose client sent no `Overfly-Waited` was refused although it fitted (K20).
 
 **Found by.** A review of the code (model-run).

@@ -1,5 +1,7 @@
 # A leader that was cut off gave a quote
 
+**Mechanism.** Leaders and shards. **Harm.** Wrong answer.
+
 **How it showed.** In the outside fault check on eight hosts, a leader answered a dry run with 200 a second after it had been cut off from the majority. A site without a majority must answer 503.
 
 **The cause.** A dry run writes nothing and reads no record. A leader resigns only when a call to the records has timed out, and until then it answered from its own ledger.

@@ -1,5 +1,7 @@
 # A station that was cut off expired data by its own clock
 
+**Mechanism.** Clocks. **Harm.** Lost data.
+
 **Found by.** Reading the code, after [silent sites had vouched for a wrong clock](silent-sites-vouched-for-a-wrong-clock.md).
 
 **How it showed.** In a simulation, a station's clock stepped two days ahead while it was cut off. It deleted a spare that it had set aside for read errors, and which

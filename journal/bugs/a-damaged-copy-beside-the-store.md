@@ -1,5 +1,7 @@
 # A damaged copy kept a site unready although the store had the product
 
+**Mechanism.** The object store and expiry. **Harm.** Security hole, crash or hang.
+
 **How it showed.** One flipped bit left a site at 503, reading the product from the store every second (storage 6).
 
 **Found by.** Independent testing of storage (model-run).

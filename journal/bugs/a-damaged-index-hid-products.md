@@ -1,5 +1,7 @@
 # A damaged index hid products
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **How it showed.** After one flipped bit in a site's catalogue, its searches missed a product or stayed at 503.
 
 **Found by.** Independent testing of the clients (model-run).

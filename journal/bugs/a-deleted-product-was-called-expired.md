@@ -1,5 +1,7 @@
 # The changes called a deleted product expired
 
+**Mechanism.** The object store and expiry. **Harm.** Wrong answer.
+
 **Found by.** Independent testing of the core (model-run).
 
 **How it showed.** From an old cursor, a job was shown as `expired` and then as `deleted`.

@@ -1,5 +1,7 @@
 # A delivery waited for a planner
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **Found by.** The swarm, seed 100000305306264.
 
 **How it showed.** Two sites had a job's product for over an hour, and the job was not delivered.

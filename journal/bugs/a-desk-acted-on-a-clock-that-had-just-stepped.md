@@ -1,5 +1,7 @@
 # The order desk acted on a clock that had just stepped ahead
 
+**Mechanism.** Clocks. **Harm.** Wrong answer.
+
 **Found by.** Independent testing of the core (model-run), at `0096d7f5`.
 
 **How it showed.** A host's clock stepped 12 hours ahead a tenth of a second before its clerk's round. A waiting order failed for good, and a standing order opened twelve periods early.

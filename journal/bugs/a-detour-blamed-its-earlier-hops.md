@@ -1,5 +1,7 @@
 # A failed contact counted against a piece's earlier hops
 
+**Mechanism.** Blame. **Harm.** Wrong answer.
+
 **Found by** the swarm, in seed 102000009.
 
 **How it showed.** `plan_broken` named only the healthy ends of a slow contact.

@@ -1,5 +1,7 @@
 # A doubt about one keeper kept every surplus piece
 
+**Mechanism.** Custody and second copies. **Harm.** Other broken promise.
+
 **Found by.** A review of the code (model-run), as K74.
 
 **How it showed.** It was only inferred: a satellite kept a surplus piece because it doubted the keeper of another.

@@ -1,5 +1,7 @@
 # An outage that was in doubt named untouched jobs
 
+**Mechanism.** Blame. **Harm.** Wrong answer.
+
 **Found by** the swarm.
 
 **How it showed.** In seed 1200251, `plan_broken` named a relay that died after it had passed the last piece on. In seed 56301511, a healthy station missed four dead satellites in a row, and its jobs were named.

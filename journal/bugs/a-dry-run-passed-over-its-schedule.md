@@ -1,5 +1,7 @@
 # A dry run passed over its schedule
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **Found by** independent testing of the clients and connectors (model-run).
 
 **How it showed.** `overfly order --every garbage --dry-run` exited with 0.

@@ -1,5 +1,7 @@
 # One failed read dropped a manoeuvre
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** a review of the code (model-run), as K15.
 
 **How it showed.** A planned burn never came to hold, and nothing was logged.

@@ -1,5 +1,7 @@
 # A clock that was a little ahead expired products early
 
+**Mechanism.** Clocks. **Harm.** Wrong answer.
+
 **Found by.** The swarm, in seed 110100040300965 and four others with removals and uneven hosts.
 
 **How it showed.** The horizon of expiry moved up to two seconds further than the policy allowed.

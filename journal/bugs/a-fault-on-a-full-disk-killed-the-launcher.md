@@ -1,5 +1,7 @@
 # A link's fault on a full disk killed the launcher
 
+**Mechanism.** Disks and job records. **Harm.** Security hole, crash or hang.
+
 **How it showed.** Once the disk was full, setting a blackout ended the process that set it with SIGBUS.
 
 **Found by.** The fault check, whose own injector died of it.

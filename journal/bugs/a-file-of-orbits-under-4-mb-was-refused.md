@@ -1,5 +1,7 @@
 # A file of orbits of under 4 MB was refused
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing of the operator's tools (model-run).
 
 **How it showed.** A file of OMMs of 3.7 MB, with every value in quotes, was refused as too large.

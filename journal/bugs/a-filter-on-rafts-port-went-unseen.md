@@ -1,5 +1,7 @@
 # A filter on Raft's port alone went unseen
 
+**Mechanism.** Disks and job records. **Harm.** Security hole, crash or hang.
+
 **Found by** a review of the code (model-run), as K40.
 
 **How it showed.** If etcd's leader could send no large packets on Raft's port, no site could write for as long as that lasted.

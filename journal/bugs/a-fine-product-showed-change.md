@@ -1,5 +1,7 @@
 # A fine product showed change between equal scenes
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed.** With two identical scenes of small fields, a `change` product as fine as its input marked 2% of the ground as lost or gained. A finer one marked up to two thirds.
 
 **Found by.** A tester of [an earlier fix](equal-scenes-showed-change.md).

@@ -1,5 +1,7 @@
 # A finer resolution failed every period
 
+**Mechanism.** Orders and the catalogue. **Harm.** Other broken promise.
+
 **How it showed.** Desk 8 and user 5: after `standing edit --resolution`, a part of nine tiles fitted no satellite.
 
 **Found by.** Independent testing of the order desk (model-run), and of an analyst's work.

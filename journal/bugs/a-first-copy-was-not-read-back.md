@@ -1,5 +1,7 @@
 # A site was ready on a new disk that could not read its products
 
+**Mechanism.** Products on the ground. **Harm.** Lost data.
+
 **How it showed.** The disks of three sites were replaced in turn, each once all were ready. The second new disk failed every read of a product.
 Its site fetched three products and was ready within 4 s. With the third disk went their last readable copies.
 

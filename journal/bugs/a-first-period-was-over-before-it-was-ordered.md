@@ -1,5 +1,7 @@
 # A first period was over before it was ordered
 
+**Mechanism.** Orders and the catalogue. **Harm.** Other broken promise.
+
 **How it showed.** A daily standing order with `--now`, placed four hours into its first period, failed that untried and blamed an outage.
 
 **Found by.** Independent testing of the clients (model-run).

@@ -1,5 +1,7 @@
 # A satellite's first slew limit cost a capture
 
+**Mechanism.** Changes of the fleet. **Harm.** Other broken promise.
+
 **Found by** independent testing of the operator's tools (model-run).
 
 **How it showed.** After `fleet change` gave a satellite its first slew limit, a job that was admitted later got `missed_access_window`, with no fault.

@@ -1,5 +1,7 @@
 # A first submission was called a repeat
 
+**Mechanism.** Retries and the API. **Harm.** Wrong answer.
+
 **Found by** CI, in the test of [upgrades one host at a time](../rolling-upgrades.md) (K80). A job's only submission got 200, where 201 was due.
 
 **Cause.** The run's logs were not kept, so this is the one path that we found to that answer. A leader renews its term when nodes join or leave, and there it did so when the level rose.

@@ -1,5 +1,7 @@
 # A change of the fleet ignored other scenes and another weather file
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing of the operator's tools (model-run).
 
 **How it showed.** `fleet change` took a file with other `imagery` or another `grib`, said nothing of them, and later captures showed the old scene.

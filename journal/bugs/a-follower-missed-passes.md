@@ -1,5 +1,7 @@
 # A follower of the schedules missed passes
 
+**Mechanism.** Schedules and outages. **Harm.** Wrong answer.
+
 **Found by** independent testing of changes to a running fleet (model-run), as orbit 10.
 
 **How it showed.** A denial came between two pages, and was withdrawn before the next call. The client then lacked 19 passes.

@@ -1,5 +1,7 @@
 # Another fleet's loss outvoted the archive
 
+**Mechanism.** Backup and restore. **Harm.** Lost data.
+
 **How it showed.** One control site had the folder of another fleet, which had once accepted a loss. After `overfly accept-loss`, every site served that fleet's archived job,
 and a real one answered 404, though the latest records and two disks had it. A folder from before a restore could do the same.
 

@@ -1,5 +1,7 @@
 # A forgotten product kept out the next large product of its key
 
+**Mechanism.** Backup and restore. **Harm.** Other broken promise.
+
 **How it showed.** After an accepted loss, sites came back on old disks with a product that the records had forgotten. A new job of that key, with a large product, was never delivered.
 
 **Found by.** A tester of the control sites, reading the code. The simulator confirmed it.

@@ -1,5 +1,7 @@
 # A full disk spoilt a download for good
 
+**Mechanism.** Retries and the API. **Harm.** Other broken promise.
+
 **Found by.** Independent testing of the clients (model-run), at `0096d7f5`.
 
 **How it showed.** If the disk filled as `KEY.json` was written, each repeat of the command refused to overwrite that file.

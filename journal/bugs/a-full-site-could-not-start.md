@@ -1,5 +1,7 @@
 # A site with a full disk could not start, so nothing could be deleted
 
+**Mechanism.** Disks and job records. **Harm.** Security hole, crash or hang.
+
 **Found by.** Independent testing of storage (model-run), as part of storage 2.
 
 **How it showed.** Two of three sites ended at every start with "database or disk is full".

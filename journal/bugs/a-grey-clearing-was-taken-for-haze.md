@@ -1,5 +1,7 @@
 # A grey clearing was taken for haze, and never marked
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **Found by** independent testing of `change` (model-run).
 
 **How it showed.** Forest was cleared to grey ground with no less near infrared, and no scene had haze. A standing `change` had no data for 25 of 25 clearings in its first period, and no change in its second.

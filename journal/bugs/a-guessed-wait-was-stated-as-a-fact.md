@@ -1,5 +1,7 @@
 # A guessed wait was stated as a fact
 
+**Mechanism.** Blame. **Harm.** Wrong answer.
+
 **How it showed.** After a site's fault, `admission_held_up` named a job that was admitted at its first try, if its client sent no `Overfly-Waited` (K19).
 
 **Found by.** A review of the code (model-run).

@@ -1,5 +1,7 @@
 # A change of leader kept a job for an hour past its grace
 
+**Mechanism.** Leaders and shards. **Harm.** Other broken promise.
+
 **How it showed.** A job is to end four hours after its deadline. If the leader changed just before then, and a station was silent, it ended an hour later,
 and four hours later if a station reported a product that got to no site.
 

@@ -1,5 +1,7 @@
 # A holder that heard nothing waited 75 minutes
 
+**Mechanism.** Custody and second copies. **Harm.** Lost data.
+
 **Found by.** A review of the documents (model-run), as K5.
 
 **How it showed.** While no site led, a satellite whose other holder was lost made no second copy for 75 minutes. If its neighbours had no spare room, it then waited another half hour for a loan that could not come.

@@ -1,5 +1,7 @@
 # A hole in a `change` counted as seen
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **Found by** independent testing of `change` (model-run).
 
 **How it showed.** Felled ground read as no data in one period, and as no change in the next. That befell about 200 pixels of a scene with small clouds, an eighth of a scene with a tenth of small gaps, and all of a loss that had the colour of thin haze.

@@ -1,5 +1,7 @@
 # A leader whose clock jumped ahead deleted outages and denials
 
+**Mechanism.** Clocks. **Harm.** Lost data.
+
 **Found by** independent testing of the core (model-run).
 
 **How it showed.** The leader's clock stepped 12 hours ahead. In the second before it was deposed, one new outage or denial deleted all that were over by that clock.

@@ -1,5 +1,7 @@
 # A station that had been busy took all others for silent
 
+**Mechanism.** Leaders and shards. **Harm.** Security hole, crash or hang.
+
 **Found by** tracing the 503s that [slow disks](slow-disks-stopped-ground-control.md) caused. It belongs to K32 and K66.
 
 **How it showed.** After a lag of a second, a site gave up its calls to a leader that was well. A leader likewise gave up its calls to the other sites.

@@ -1,5 +1,7 @@
 # A large move ignored later denials
 
+**Mechanism.** Changes of the fleet. **Harm.** Security hole, crash or hang.
+
 **Found by** independent testing of the fleet's versions (model-run).
 
 **How it showed.** A large move of a satellite without crosslinks waited for its next pass. That pass was then denied, so the satellite moved untold, and was out of reach.

@@ -1,5 +1,7 @@
 # A large order cost its owner a period
 
+**Mechanism.** Orders and the catalogue. **Harm.** Other broken promise.
+
 While the 450 parts of one order were being admitted, its owner placed an hourly standing order. The first period closed without a single try,
 and its reason blamed an outage that had not happened.
 

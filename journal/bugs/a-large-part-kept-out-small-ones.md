@@ -1,5 +1,7 @@
 # A large part kept out small ones
 
+**Mechanism.** Orders and the catalogue. **Harm.** Other broken promise.
+
 **How it showed.** Parts of 5 km² failed as over a quota that only their order's larger parts exceeded.
 
 **Found by.** Independent testing of the clients (model-run).

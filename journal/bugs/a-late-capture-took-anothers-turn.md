@@ -1,5 +1,7 @@
 # A late capture took another job's turn of the camera
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **Found by** the swarm.
 
 **How it showed.** In seed 101300000, a job that no fault had touched got `missed_access_window`.

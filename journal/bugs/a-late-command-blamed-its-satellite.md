@@ -1,5 +1,7 @@
 # A late command was put down to its satellite
 
+**Mechanism.** Blame. **Harm.** Wrong answer.
+
 **Found by** a simulated day of Kestrel with churn.
 
 **How it showed.** `missed_access_window` named only a satellite that had had no fault.

@@ -1,5 +1,7 @@
 # A piece that was written too late is held after a restart
 
+**Mechanism.** Custody and second copies. **Harm.** Wrong answer.
+
 This bug is open.
 
 **Found by** the outside fault check, seed 13902, with 0.35 s added to each sync of the stations. It broke on `two-copies`, for two products.

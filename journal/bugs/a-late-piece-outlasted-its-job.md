@@ -1,5 +1,7 @@
 # A piece that was written late outlasted its job
 
+**Mechanism.** Custody and second copies. **Harm.** Wrong answer.
+
 **Found by.** Independent testing of the fix for slow syncs (model-run), at `0d75dbba`.
 
 **How it showed.** Hours after a product had been deleted, stations that had written one of its pieces too slowly still had those bytes (P15.9).

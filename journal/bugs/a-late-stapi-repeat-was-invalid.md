@@ -1,5 +1,7 @@
 # A late repeat of a STAPI order was called invalid
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **Found by** independent testing of the clients (model-run). A delivered order that was sent again after its dates got 422.
 
 **Cause.** The repeat was compared with the record before its `start` had been set as a submission sets it, so the two never matched. Within the dates, ground control's own comparison hid that.

@@ -1,5 +1,7 @@
 # A later orbit kept a move from being put off
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing of the fleet's versions (model-run).
 
 **How it showed.** A satellite without crosslinks had a large move ahead, and a small update fixed for 20 hours later. Its pass was denied, but the move was not put off, and the satellite was out of reach.

@@ -1,5 +1,7 @@
 # A leader whose clock was 6 s ahead admitted no other site's jobs
 
+**Mechanism.** Clocks. **Harm.** Other broken promise.
+
 **Found by** independent testing of ground control (model-run), as core 3.
 
 **How it showed.** At speed 1, the four other sites answered 503 to all of 168 submissions, and stayed ready.

@@ -1,5 +1,7 @@
 # New orbits of a leaving satellite were dropped
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing of the operator's tools (model-run).
 
 **How it showed.** A satellite was to retire in 20 hours. An update that moved it by 30 degrees was answered with "Nothing in this file is new", and its job was captured from out of reach.

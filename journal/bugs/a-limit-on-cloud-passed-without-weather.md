@@ -1,5 +1,7 @@
 # A limit on cloud passed where there was no weather
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **The problem.** Outside a GRIB file's area the sky is clear, and outside its times the file repeats. So a job that asked for at most 20% of cloud over a place that the file lacks got its product at the first try,
 and a study counted that as a clear look. A warning at the start did not make the result right.
 

@@ -1,5 +1,7 @@
 # A link's download outlived its token
 
+**Mechanism.** Security. **Harm.** Security hole, crash or hang.
+
 **Found by** independent testing of the order desk (model-run), as desk 7. A download through a link went on after the token that had made the link was revoked.
 
 **Cause.** The token was checked before each part of an answer only for requests that carry one.

@@ -1,5 +1,7 @@
 # A crosslink could be cancelled while only an unsaved change had freed it
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **Found by.** A review of the code (model-run), as K62.
 
 **How it showed.** It was inferred, and then staged. If the change was taken back, its job's old plan had a crosslink that no longer took place.

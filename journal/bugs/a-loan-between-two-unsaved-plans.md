@@ -1,5 +1,7 @@
 # A loan took room that one of two unsaved plans needed
 
+**Mechanism.** Custody and second copies. **Harm.** Other broken promise.
+
 **Found by** the swarm, in seed 100001000000003, once it had slow disks.
 
 **How it showed.** A repair was written although the records had no room for it in one satellite's store.

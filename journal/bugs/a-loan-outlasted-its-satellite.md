@@ -1,5 +1,7 @@
 # A loan of storage outlasted its satellite
 
+**Mechanism.** Custody and second copies. **Harm.** Other broken promise.
+
 **Found by.** The swarm, seed 81305774.
 
 **How it showed.** The records and the ledger kept a loan for good, on a satellite that had retired.

@@ -1,5 +1,7 @@
 # A loan overtook a plan
 
+**Mechanism.** Custody and second copies. **Harm.** Other broken promise.
+
 **Found by.** The swarm, in seed 10101013052133.
 
 **How it showed.** The invariant `over-reservation` said that a repair was committed to storage that another job held.

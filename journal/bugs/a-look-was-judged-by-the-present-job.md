@@ -1,5 +1,7 @@
 # An earlier look was judged by the present job's terms
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **Found by** independent testing of the clients and connectors (model-run).
 
 **How it showed.** A standing `change` denied or repeated change.

@@ -1,5 +1,7 @@
 # A lost copy waited for the job records
 
+**Mechanism.** Custody and second copies. **Harm.** Lost data.
+
 **How it showed.** In CI, `test_a_played_run_with_a_replaced_host_passes_the_check` left nine products on one disk for 37 wall seconds, where the check allows about 32.
 
 **Cause.** The test kills one host, waits until it serves again, and erases another. A site serves as soon as it hears a leader, which can be before its etcd member is a voter.

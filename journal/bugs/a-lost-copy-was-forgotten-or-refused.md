@@ -1,5 +1,7 @@
 # The replacement of a lost copy was forgotten, or refused
 
+**Mechanism.** Custody and second copies. **Harm.** Lost data.
+
 **Found by** the swarm, seeds 1000306, 3619319 and 13619319, in which the longest waits for a second copy were followed.
 
 **How it showed.** Pieces had one holder for up to 128 minutes, though contacts could have carried them sooner.

@@ -1,5 +1,7 @@
 # A lost piece passed for a late one
 
+**Mechanism.** Custody and second copies. **Harm.** Wrong answer.
+
 **Found by** the swarm.
 
 **How it showed.** In seeds 58302009, 11307552 and 1058307445, which have both noise and variation, jobs were late and no failure named them in time.

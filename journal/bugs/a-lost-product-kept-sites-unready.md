@@ -1,5 +1,7 @@
 # A lost product kept its sites unready
 
+**Mechanism.** Products on the ground. **Harm.** Other broken promise.
+
 **How it showed.** After two disks were spoilt at once, a product was lost and said so. Whenever any other site then went down,
 the product's two sites answered 503 at `/readyz` until it was back.
 

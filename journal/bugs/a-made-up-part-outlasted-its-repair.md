@@ -1,5 +1,7 @@
 # A made-up part outlasted its repair
 
+**Mechanism.** Products on the ground. **Harm.** Lost data.
+
 **How it showed.** A site served a made-up part of a large product after a salvage in the middle of a repair. And two sites that both had such a part failed to mend their copies, though a third had a good one.
 
 **Found by.** The mender of [an earlier bug](repair-served-unchecked-parts.md), reading the code, and then a test in the simulator.

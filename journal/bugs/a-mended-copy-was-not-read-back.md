@@ -1,5 +1,7 @@
 # A site was ready with a copy that it could not read
 
+**Mechanism.** Products on the ground. **Harm.** Lost data.
+
 **How it showed.** A disk failed every read of a product, however often that was written. Its site fetched the product again and answered 200 at `/readyz`,
 so an operator could replace the site with the only good copy.
 

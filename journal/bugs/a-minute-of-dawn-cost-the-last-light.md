@@ -1,5 +1,7 @@
 # A window that took in a minute of the next dawn lost its last light
 
+**Mechanism.** Planning and repair. **Harm.** Wrong answer.
+
 **Found by.** Independent testing of the clients (model-run), at `36f8c558`.
 
 **How it showed.** An order whose window had 110 minutes of daylight was refused, since "no satellite can be commanded in time" (P5.2). With a shorter window it was admitted.

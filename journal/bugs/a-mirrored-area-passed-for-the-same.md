@@ -1,5 +1,7 @@
 # A mirrored area passed for the same ground
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **Found by** independent testing of `change` (model-run).
 
 **How it showed.** A standing `change` was edited to its mirror image and back. It lost the looks of its first period, and so could repeat a change.

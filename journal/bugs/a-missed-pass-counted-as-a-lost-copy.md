@@ -1,5 +1,7 @@
 # A missed pass counted as a lost copy
 
+**Mechanism.** Custody and second copies. **Harm.** Other broken promise.
+
 **How it showed.** `test_sites_that_are_paused_again_and_again…` had a needless repair after any small drift in timing. A pressing spare had taken a booked slot on a crosslink.
 
 **Cause.** The origin of a piece counts on the end of its route for the second copy. When that end was a station, two things passed for a sign that the copy was lost.

@@ -1,5 +1,7 @@
 # A misspelt recipe found no products
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **Found by** independent testing of the clients and connectors (model-run).
 
 **How it showed.** `overfly search --recipe mosiac` said "No products", and exited with 0.

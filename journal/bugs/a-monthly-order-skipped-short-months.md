@@ -1,5 +1,7 @@
 # A monthly order skipped the short months
 
+**Mechanism.** Orders and the catalogue. **Harm.** Other broken promise.
+
 **Found by.** Independent testing of the clients (model-run), at `0096d7f5`.
 
 **How it showed.** `--every month` from 31 January had no period in February, and said nothing.

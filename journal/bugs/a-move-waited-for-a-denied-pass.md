@@ -1,5 +1,7 @@
 # A large move waited for a pass that was denied
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing of changes to a running fleet (model-run), as orbit 8.
 
 **How it showed.** A satellite without crosslinks was moved at the end of a denied pass, and had not heard six hours later.

@@ -1,5 +1,7 @@
 # A large move was timed by a pass in an announced outage
 
+**Mechanism.** Changes of the fleet. **Harm.** Security hole, crash or hang.
+
 **Found by** independent testing of changes to a running fleet (model-run).
 
 **How it showed.** A satellite without crosslinks was moved at the end of a pass whose station was down as announced. It never heard, and was out of reach.

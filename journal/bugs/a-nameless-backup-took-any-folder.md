@@ -1,5 +1,7 @@
 # A nameless backup took any folder
 
+**Mechanism.** Backup and restore. **Harm.** Wrong answer.
+
 **The bug.** A restore compared the fleet's name in a backup with that in a surviving folder. Formats 1 and 2 have no name, so if either side was that old, another fleet's jobs were merged in.
 
 **The fix.** A folder that would add a job must have a sign in common with the backup, or with a folder that has: a name, a token's hash, a segment's digest, the noted time of the backup, or a job's key

@@ -1,5 +1,7 @@
 # A narrow area was smeared
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed.** Over a corridor of 18 km by 440 m, `change` marked 48% of the ground between identical scenes. Its mosaic was smeared along its length.
 
 **Found by.** A tester of [an earlier fix](equal-scenes-showed-change.md), on real processes.

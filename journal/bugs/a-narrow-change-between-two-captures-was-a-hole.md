@@ -1,5 +1,7 @@
 # A narrow change between two captures of one job was a hole
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **Found by** independent testing of an analyst's work (model-run). [An earlier fix](change-made-its-two-sides-differently.md) left it as an expected failure.
 
 **How it showed.** A felling under two pixels wide had no data, if a job compared two captures of its own.

@@ -1,5 +1,7 @@
 # A new first token broke every analyst's cursor
 
+**Mechanism.** Security. **Harm.** Wrong answer.
+
 **How it showed.** After the guide's steps for a leaked bundle, an analyst's token still worked, but their cursor got 422.
 
 **Found by.** A tester of the operator's tools, on real processes.

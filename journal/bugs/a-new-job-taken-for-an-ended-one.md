@@ -1,5 +1,7 @@
 # A new job was taken for one that had ended
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed.** Six jobs were cancelled, the records were lost, and the loss was accepted. Submitted again under their keys, all six came
 about 3,100 s later than first planned, and healthy satellites were blamed.
 

@@ -1,5 +1,7 @@
 # A new leader took a restart on a new host for a first start
 
+**Mechanism.** Leaders and shards. **Harm.** Wrong answer.
+
 **How it showed.** If a host was replaced as the leader changed, its node's outage ended as `over`, and not as `restarted` (K76).
 
 **Found by.** A review of the code (model-run).

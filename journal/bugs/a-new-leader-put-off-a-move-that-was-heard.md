@@ -1,5 +1,7 @@
 # A new leader put off a move that its satellite had heard of
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing of the fleet's versions (model-run). It came of [putting large moves off](a-large-move-ignored-later-denials.md).
 
 **How it showed.** A satellite without crosslinks confirmed a large move. After a leader's death or a station's joining, ground control gave the move a later start. The satellite flew it at the first time, and three jobs were never captured.

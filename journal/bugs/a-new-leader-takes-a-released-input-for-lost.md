@@ -1,5 +1,7 @@
 # A new leader takes a released input for lost
 
+**Mechanism.** Leaders and shards. **Harm.** Other broken promise.
+
 **Found by.** The swarm, in seed 10000003000177. Release 0.3.0 fails it too. It is open.
 
 **How it shows.** Two minutes after a change of leader, a job that no fault had touched is named in `plan_broken`, and one of its tiles is captured again. Nothing is lost.

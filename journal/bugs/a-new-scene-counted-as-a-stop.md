@@ -1,5 +1,7 @@
 # A new scene counted as a stop
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing of the operator's tools (model-run), by reading. It was then shown in the simulator.
 
 **How it showed.** A fleet that started on its first fleet file, as after a restore, retired the nodes that had joined and ended its refits, if the file's imagery folder had gained a scene or its weather file was newer.

@@ -1,5 +1,7 @@
 # A new site had only one name
 
+**Mechanism.** Hosts and input files. **Harm.** Lost data.
+
 **Found by.** The fault check's seed 7102, on a busy machine. Two earlier runs of that seed had held.
 
 **How it showed.** A site's disk was erased, the site was killed a second after its start, and some of its few files were deleted. From then on it refused every start, since its folder "names no cluster". The other four served.

@@ -1,5 +1,7 @@
 # A part failed while its job was delivered
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **How it showed.** Desk 1 and K18: parts ended as "not admitted", and their jobs were then delivered, or cancelled by the desk.
 
 **Found by.** Independent testing of the order desk (model-run), and a review of the code (model-run).

@@ -1,5 +1,7 @@
 # A part's try outlived its token
 
+**Mechanism.** Orders and the catalogue. **Harm.** Security hole, crash or hang.
+
 **How it showed.** Jobs were admitted after their owner's token had been revoked, if the leader changed meanwhile.
 
 **Found by.** Independent testing of the clients (model-run).

@@ -1,5 +1,7 @@
 # A forecast that was all in the past replaced a good one
 
+**Mechanism.** Schedules and outages. **Harm.** Wrong answer.
+
 **Found by** independent testing of changes to a running fleet (model-run), by reading.
 
 **How it showed.** Such a forecast was refused as a GRIB file, but taken as JSON.

@@ -1,5 +1,7 @@
 # A site that had been paused refused a resent job
 
+**Mechanism.** Retries and the API. **Harm.** Wrong answer.
+
 **Found by** independent testing of [the fix for resent jobs](a-resent-job-started-late.md) (model-run).
 
 **How it showed.** Under `overfly up`, a site was paused for 3 s. It then refused a resent job for later with "its deadline has passed", five hours before that deadline.

@@ -1,5 +1,7 @@
 # A ping to a slow shard lost the messages beside it
 
+**Mechanism.** Leaders and shards. **Harm.** Security hole, crash or hang.
+
 **How it showed.** On overloaded real processes, 4 of 143 admitted jobs never ended. Each had stopped in the middle of a repair. No simulation showed it, and no release had it.
 
 **Wrong guesses.** A planner that loops in mending, which the run's CPU time ruled out, and a timer that the clock loses.

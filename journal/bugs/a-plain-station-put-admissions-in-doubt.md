@@ -1,5 +1,7 @@
 # A healthy leader doubted its own admissions
 
+**Mechanism.** Blame. **Harm.** Wrong answer.
+
 **Found by** the swarm.
 
 **How it showed.** `admission_in_doubt` named only the leader, which had had no fault, as in seeds 55200023 and 460200439.

@@ -1,5 +1,7 @@
 # A polygon lost its pole
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **Found by** independent testing of an analyst's work (model-run), as user 9.
 
 **How it showed.** Its parts stopped 20 km from the pole.

@@ -1,5 +1,7 @@
 # A postponed step took a slot of its own job
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **Found by** a simulated day of Kestrel with churn.
 
 **How it showed.** Some minutes after a repair or a move, a plan broke again, and `plan_broken` named a healthy satellite and the route of its command.

@@ -1,5 +1,7 @@
 # A product that was left out of one backup stayed out of every increment
 
+**Mechanism.** Backup and restore. **Harm.** Lost data.
+
 **Found by.** Independent testing of the operator's tools (model-run), at `36f8c558`.
 
 **How it showed.** One backup left out a missing object. The object was put back, but later increments lacked it too, and the restored fleet called it lost (P20.2).

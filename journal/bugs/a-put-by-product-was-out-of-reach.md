@@ -1,5 +1,7 @@
 # A product that was put by could not be reclaimed
 
+**Mechanism.** Products on the ground. **Harm.** Lost data.
+
 **How it showed.** `overfly reclaim` refused a good small product that had met a read error as it [made way](first-old-disk-destroyed-a-product.md).
 Of two that had made way at one site it gave only the later, and if both had the same attempt, as across a restore, the second replaced the first.
 

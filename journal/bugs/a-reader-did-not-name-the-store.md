@@ -1,5 +1,7 @@
 # A reader that the object store held up failed for an unknown cause
 
+**Mechanism.** The object store and expiry. **Harm.** Wrong answer.
+
 **How it showed.** The store was down for five hours. A job that read two products from it failed four hours after its deadline, and its reason said that the cause was unknown. With a capture of its own, it blamed two healthy sites.
 
 **Found by.** A review of the swarm's rules (model-run).

@@ -1,5 +1,7 @@
 # A reader kept a restarted node on its old log
 
+**Mechanism.** Disks and job records. **Harm.** Lost data.
+
 **How it showed.** While another process read a node's database, the disk opened without writing its last commit again, or wrote the next commits behind it in the same log.
 If that commit's sync had failed, a power cut would have lost it and all that followed. A scrub that a reader held up was not repeated until the next write.
 

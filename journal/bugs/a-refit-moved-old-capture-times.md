@@ -1,5 +1,7 @@
 # A refit moved old products' capture times
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing of the clients, and of the operator's tools (model-run).
 
 **How it showed.** After a change of `capture_s`, an old product's STAC item ended 45 s later than its history said.

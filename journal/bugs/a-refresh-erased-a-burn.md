@@ -1,5 +1,7 @@
 # A refresh erased a planned burn
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing of changes to a running fleet (model-run), as orbit 5.
 
 **How it showed.** After a routine refresh within three hours before a burn, the satellite stayed 634 km from its ephemeris. A copy of the first fleet file that changed a station undid all refreshes too.

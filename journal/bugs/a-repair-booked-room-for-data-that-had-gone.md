@@ -1,5 +1,7 @@
 # A repair booked room for data that had gone
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **Found by** the swarm, in seed 10000213.
 
 **How it showed.** Three jobs were named in `room_taken` and repaired, for a store that was more than half empty.

@@ -1,5 +1,7 @@
 # A repair forgot that a plug-in had failed
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed.** On a busy host, `test_on_real_processes_a_plug_in_fails_only_its_own_job` once found that a plug-in had been run, and had failed, twice.
 Its job was repaired four more times before it failed.
 

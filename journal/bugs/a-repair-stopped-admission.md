@@ -1,5 +1,7 @@
 # One site's repair stopped all admission
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed.** With `[ground]`, every job was refused while a site was behind with the products that it had lost. For a long history
 that is days, though ground control is promised to work while most sites are up.
 

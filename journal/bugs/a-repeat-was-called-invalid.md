@@ -1,5 +1,7 @@
 # A repeat was called invalid once the fleet had changed
 
+**Mechanism.** Retries and the API. **Harm.** Wrong answer.
+
 **How it showed.** A job was sent again to a fleet that no longer had one of its operations, as after a restore. It got 422, and not 200 with its record.
 So did a `change` where the imagery had become one scene.
 

@@ -1,5 +1,7 @@
 # A repeated fleet file undid fresh orbits
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing of the fleet's versions (model-run), and by CI.
 
 **How it showed.** A file that had retired a satellite was handed in again with `--give-up`, and all satellites went back to their first orbits, 381 km away.

@@ -1,5 +1,7 @@
 # A request that came twice took a second turn on a line
 
+**Mechanism.** Products on the ground. **Harm.** Wrong answer.
+
 **Found by.** CI, in seed 40000003 of the swarm, whose only noise repeats messages. Seed 45307554 had the same cause.
 
 **How it showed.** With no fault, a product came 40 s after its plan, and `delivery_held_up` named its job (P5.5).

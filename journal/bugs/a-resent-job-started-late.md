@@ -1,5 +1,7 @@
 # A job that was sent again started late
 
+**Mechanism.** Retries and the API. **Harm.** Wrong answer.
+
 **How it showed.** A job's `not_before_s` counted from the try that was admitted. If its client had waited for longer than its `deadline_s`, it was refused, though it had yet to start (K24).
 
 **Found by.** Independent testing of clocks and batches (model-run).

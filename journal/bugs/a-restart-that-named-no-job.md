@@ -1,5 +1,7 @@
 # A restart that named no job
 
+**Mechanism.** Blame. **Harm.** Other broken promise.
+
 **The problem.** In swarm seed 41700484 a job was late, and no failure event excused it. Its satellite had made the product,
 and then restarted across the booked pass, which cost it the command to send. Only ground control used to name such a job,
 and it had no majority for two hours. A copy of the product came down 200 s before there was a leader again, which found the

@@ -1,5 +1,7 @@
 # A restore guessed that the fleet file was unchanged
 
+**Mechanism.** Backup and restore. **Harm.** Wrong answer.
+
 **Found by** independent testing of the fleet's versions (model-run).
 
 **How it showed.** An earlier release's backup was restored without disks, on a changed fleet file. Its refits overrode that file.

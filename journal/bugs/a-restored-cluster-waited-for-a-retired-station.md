@@ -1,5 +1,7 @@
 # A restored cluster waited for a station that had retired
 
+**Mechanism.** Backup and restore. **Harm.** Security hole, crash or hang.
+
 **How it showed.** After the only plain station had been replaced by one that joined, a restored cluster answered 503 for ever (operator 6).
 
 **Found by.** Independent testing of the operator's tools (model-run).

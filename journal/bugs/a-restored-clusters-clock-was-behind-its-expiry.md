@@ -1,5 +1,7 @@
 # A restored cluster expired every new product
 
+**Mechanism.** Backup and restore. **Harm.** Lost data.
+
 **Found by.** Independent testing of the operator's tools (model-run), at `0096d7f5`.
 
 **How it showed.** A fleet with expiry was restored into a slower cluster with `--disks`, and with the `starts` that the command advised. Each new product answered 410 as soon as it was delivered.

@@ -1,5 +1,7 @@
 # A restored fleet took sessions for the original's ports
 
+**Mechanism.** Backup and restore. **Harm.** Security hole, crash or hang.
+
 **Found by** independent testing of security (model-run).
 
 **How it showed.** A fleet was restored with `--keep-token`. A listener at the original's port told a client the new run's name, and got a session that opened the restored fleet.

@@ -1,5 +1,7 @@
 # The check let a retired node store a piece as it started
 
+**Mechanism.** Changes of the fleet. **Harm.** Other broken promise.
+
 **Found by** independent review of the check (model-run).
 
 **How it showed.** A planted `stored` passed on a retired satellite, if it came within seconds of a start after a rollback.

@@ -1,5 +1,7 @@
 # A retired satellite kept a new first token out
 
+**Mechanism.** Changes of the fleet. **Harm.** Security hole, crash or hang.
+
 **Found by** independent testing of the operator's tools (model-run), by reading. It was then shown with a host's folder.
 
 **How it showed.** A host refused a bundle with a new first token, and advised letting the jobs end, though none was under way.

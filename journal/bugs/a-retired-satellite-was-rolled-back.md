@@ -1,5 +1,7 @@
 # The check blamed Overfly for a rollback of a retired satellite
 
+**Mechanism.** Changes of the fleet. **Harm.** Other broken promise.
+
 **Found by.** The swarm, seeds 81400086 and 81400136.
 
 **How it showed.** The check said that a satellite stored pieces out of service, and still had them at the end.

@@ -1,5 +1,7 @@
 # A revoked member's webhook heard of the team's jobs
 
+**Mechanism.** Orders and the catalogue. **Harm.** Security hole, crash or hang.
+
 **Found by** independent testing of the clients and connectors (model-run).
 
 **How it showed.** After a member's token was revoked, their URL was still told of each job and order of the team.

@@ -1,5 +1,7 @@
 # Jobs rode on exposures that a refit had outdated
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **Found by** independent testing of the operator's tools (model-run).
 
 **How it showed.** After `fleet change` lengthened `capture_s`, two jobs that shared an exposure got `orbit_changed`. Hundreds of repairs were planned, and none was committed.

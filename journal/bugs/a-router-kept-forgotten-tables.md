@@ -1,5 +1,7 @@
 # Satellites crashed after an accepted loss that forgot nodes which had joined
 
+**Mechanism.** Planning and repair. **Harm.** Security hole, crash or hang.
+
 **How it showed.** Half of the satellites ended with an `IndexError` in the route search (operator 5).
 
 **Found by.** Independent testing of the operator's tools (model-run).

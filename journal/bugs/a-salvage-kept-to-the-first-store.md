@@ -1,5 +1,7 @@
 # A salvage kept to the store of the first fleet file
 
+**Mechanism.** Changes of the fleet. **Harm.** Lost data.
+
 **Found by** independent testing of changes to a running fleet (model-run), by reading.
 
 **How it showed.** After a store had grown, pieces that could be read again were left waiting, though there was room.

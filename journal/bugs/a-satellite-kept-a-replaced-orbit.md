@@ -1,5 +1,7 @@
 # A satellite kept an orbit that the upgrade's stop had replaced
 
+**Mechanism.** Changes of the fleet. **Harm.** Security hole, crash or hang.
+
 **Found by** a review of the code (model-run).
 
 **How it showed.** The stop that upgraded a fleet gave a satellite elements half an orbit away. It started after the leader, and then routed by its old orbit for ever, and never caught up with ground control.

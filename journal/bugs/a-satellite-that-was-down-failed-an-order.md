@@ -1,5 +1,7 @@
 # A satellite that was down for minutes failed an order
 
+**Mechanism.** Orders and the catalogue. **Harm.** Other broken promise.
+
 **Found by** independent testing of the clients and connectors (model-run).
 
 **How it showed.** The only satellite with a steep enough view was down for 20 minutes, 11 hours before its overflight. The part failed for good, since "too few satellites pass over its targets".

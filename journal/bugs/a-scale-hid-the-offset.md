@@ -1,5 +1,7 @@
 # A stated scale hid Sentinel-2's offset
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **Found by** independent testing of [an earlier fix](scenes-were-guessed-at.md) (model-run).
 
 **How it showed.** A stack of ESA's counts under Sentinel-2's name, with named colours and a scale, was read 0.1 too bright.

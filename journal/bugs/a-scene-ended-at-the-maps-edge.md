@@ -1,5 +1,7 @@
 # A scene in Web Mercator ended at 180 degrees
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **Found by** independent testing of an analyst's work (model-run), as user 8.
 
 **How it showed.** 55% of a tile of Fiji had data.

@@ -1,5 +1,7 @@
 # A scene that vanished failed jobs, in a run without faults
 
+**Mechanism.** Imaging. **Harm.** Other broken promise.
+
 **How it showed.** One of the user's scenes was moved away during a run. The jobs over it failed, and `overfly check` called that a breach of promise 5.
 
 **Found by.** The mender of [an unreadable scene](unreadable-scene-crashed-satellites.md), in the simulator.

@@ -1,5 +1,7 @@
 # Equal scenes showed change in a tile that they cover in part
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed.** With two identical scenes of small fields in a corner of a tile, 7% of their ground was marked as lost or gained.
 
 **Found by.** A tester of [an earlier fix](equal-scenes-showed-change.md).

@@ -1,5 +1,7 @@
 # A refusal to one client of a job restarted the time of another
 
+**Mechanism.** Retries and the API. **Harm.** Other broken promise.
+
 **How it showed.** Two clients sent one job, whose planning outlasted its deadline. It was refused between their tries. One asked again and heard a refusal. The other, which had
 heard only 503s, asked 5 s later and was admitted as if anew. Counted from its first try, the job was 858 s late, and no event named it.
 

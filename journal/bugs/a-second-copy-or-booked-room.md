@@ -1,5 +1,7 @@
 # A second copy can take a job's booked room
 
+**Mechanism.** Custody and second copies. **Harm.** Other broken promise.
+
 **Found by.** A review of the documents (model-run), as K57, and independent testing of full disks (model-run).
 
 **How it shows.** In orbit, a satellite that reaches no leader takes a lone piece into room that a job has booked. On the ground, the copies that replace a lost site's take room that admission had counted on. The job is then late or fails, and a `failure` names it with the lost node.

@@ -1,5 +1,7 @@
 # Repairs kept a cloudy look on a full station until its job failed
 
+**Mechanism.** Custody and second copies. **Harm.** Other broken promise.
+
 **Found by** the swarm, with disks that were made to fill up while jobs ran (seed 102000104).
 
 **How it showed.** A job settled for its clearest look, which was at a station without room for the mask's output. Each repair planned the mask there again, for nearly five hours, and the job failed.

@@ -1,5 +1,7 @@
 # A shard whose clock was ahead repaired no job
 
+**Mechanism.** Clocks. **Harm.** Other broken promise.
+
 **Found by** independent testing of ground control (model-run), as core 2.
 
 **How it showed.** At speed 1, with the leader's host 1.2 s behind the others, none of 16 jobs was repaired after a station died.

@@ -1,5 +1,7 @@
 # A shard that stays behind
 
+**Mechanism.** Leaders and shards. **Harm.** Security hole, crash or hang.
+
 ## The problem
 
 Swarm seed 2001436419 gave 150 jobs to a ground control whose work took twenty times as long as usual, under a clock that

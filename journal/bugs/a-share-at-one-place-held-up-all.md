@@ -1,5 +1,7 @@
 # A fair share at one place held up all others
 
+**Mechanism.** Orders and the catalogue. **Harm.** Other broken promise.
+
 **Found by** independent testing of the clients and connectors (model-run).
 
 **How it showed.** An order's far site waited behind a crowded region until its light had gone, and failed. A STAPI order got 409 for the share of its first day, though four later days were free.

@@ -1,5 +1,7 @@
 # A share beside plans that were not yet summed
 
+**Mechanism.** Planning and repair. **Harm.** Wrong answer.
+
 A test sent the same 60 jobs to an old leader and to a new one, and expected equal counts. It got 26 and 25.
 
 **That difference was no fault.** A share falls by the moment as captures pass. The last check came 60 ms sooner under the new leader, and found 20.01% where the other found just under the limit.

@@ -1,5 +1,7 @@
 # A silent node retired with the only copy
 
+**Mechanism.** Changes of the fleet. **Harm.** Lost data.
+
 **Found by** a review of the code (model-run), as K3 and K92.
 
 **How it showed.** A leaving satellite that was silent for six hours retired with a saved capture, and `overfly check` excused it.

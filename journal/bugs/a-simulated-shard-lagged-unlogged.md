@@ -1,5 +1,7 @@
 # A simulated shard lagged, and logged no overrun
 
+**Mechanism.** The check and the tests. **Harm.** Wrong answer.
+
 **Found by** the swarm, in seed 102001001710, once [its waivers were gone](the-swarm-waived-promise-5.md).
 
 **How it showed.** Deliveries were held up for over a minute, and nothing in the record said why.

@@ -1,5 +1,7 @@
 # Bug: a site disowned its new folder
 
+**Mechanism.** Disks and job records. **Harm.** Lost data.
+
 **How it showed.** A site first started on a full disk. Once there was room it stayed down, since its folder "names no cluster", and at its next start the whole host was refused.
 
 **Found by.** A tester of [an earlier fix](foreign-records-won-a-recovery.md), on real processes.

@@ -1,5 +1,7 @@
 # A site whose sockets were deleted answered 503 for ever
 
+**Mechanism.** Hosts and input files. **Harm.** Other broken promise.
+
 **How it showed.** `TMPDIR` was emptied while a fleet ran. Every site then answered 503 to submissions and downloads, and nothing was logged. The same
 followed when a second fleet was started in a container with the same `TMPDIR`.
 

@@ -1,5 +1,7 @@
 # A site was ready while most of its products were corrupt
 
+**Mechanism.** Products on the ground. **Harm.** Lost data.
+
 **Found by.** Independent testing of the core (model-run), at `36f8c558`.
 
 **How it showed.** A site restarted with a flipped bit in each of 250 archived products. `/readyz` answered 200 at every site, so the operator replaced the next one, and 72 products were lost (P1.16).

@@ -1,5 +1,7 @@
 # A restarted site was ready without having read its archive
 
+**Mechanism.** Disks and job records. **Harm.** Lost data.
+
 **Found by** independent testing of the core (model-run).
 
 **How it showed.** Two of three sites restarted in turn, each with a flipped bit in one segment, and all answered `/readyz` with 200 after each. Replacing the third then lost the segment.

@@ -1,5 +1,7 @@
 # A sliver crashed the cutting of an area
 
+**Mechanism.** Orders and the catalogue. **Harm.** Security hole, crash or hang.
+
 **Found by** independent testing of the clients and connectors (model-run).
 
 **How it showed.** A valid polygon of three positions in a row gave a traceback, or 503 from every site.

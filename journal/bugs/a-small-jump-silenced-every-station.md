@@ -1,5 +1,7 @@
 # A small jump of the leader's clock silenced every station
 
+**Mechanism.** Clocks. **Harm.** Other broken promise.
+
 **Found by** `test_a_leader_whose_clock_is_set_back_a_little_keeps_its_term`, once a leader's start had one read less and its timers another phase.
 
 **How it showed.** The leader's clock stepped ahead by 1.5 s. It logged `station_silent` for healthy sites, and replaced both shards.

@@ -1,5 +1,7 @@
 # A spare took link time for a copy that was not lost (open)
 
+**Mechanism.** Custody and second copies. **Harm.** Other broken promise.
+
 **Found by** the swarm, in seed 3305315 at `36f8c558`. The seed has since moved off the bug.
 
 **How it showed.** `link_taken` named a job, and none of the faults that it was about had taken a copy of the other job's data (P5.4).

@@ -1,5 +1,7 @@
 # A spare went to a station that had yet to join
 
+**Mechanism.** Custody and second copies. **Harm.** Other broken promise.
+
 **Found by.** The swarm, seed 101081307612.
 
 **How it showed.** The check found a piece on a station a quarter of an hour before that station joined the fleet.

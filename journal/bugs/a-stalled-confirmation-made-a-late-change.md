@@ -1,5 +1,7 @@
 # A confirmation whose body was held up made its change late
 
+**Mechanism.** Retries and the API. **Harm.** Wrong answer.
+
 **Found by.** Independent testing of the clients (model-run), at `0096d7f5`.
 
 **How it showed.** A proxy stalled between the head and the body of a confirmation. Overfly's own client gave up after 10 s and saw no change. Three seconds later the order was placed, or admission was paused.

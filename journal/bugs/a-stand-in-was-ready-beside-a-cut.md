@@ -1,5 +1,7 @@
 # Every site was ready while products had one copy
 
+**Mechanism.** Products on the ground. **Harm.** Lost data.
+
 **Found by.** Independent testing of the core (model-run).
 
 **How it showed.** A site was lost, and the link between the other holder and the stand-in was cut. All that were up became ready, and the next replacement lost products.

@@ -1,5 +1,7 @@
 # A stand-in's bad copy was not mended
 
+**Mechanism.** Products on the ground. **Harm.** Lost data.
+
 **Found by.** Independent testing of the ground disks (model-run).
 
 **How it showed.** A site with a small disk had others keep its products. One of those copies was found corrupt, and stayed so while every site was ready. Replacing the other holder then lost the product.

@@ -1,5 +1,7 @@
 # A standing `change` forgot its last product
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed.** Desk 2 and user 6: after 1,000 other orders, or an edit of its area, it compared with old imagery and reported old change again.
 
 **Found by.** Independent testing of the order desk (model-run), and of an analyst's work.

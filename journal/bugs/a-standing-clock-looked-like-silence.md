@@ -1,5 +1,7 @@
 # A host whose clock stood for 3 s lost its shard or the lead
 
+**Mechanism.** Clocks. **Harm.** Security hole, crash or hang.
+
 **Found by** independent testing of the fixes for clocks (model-run).
 
 **How it showed.** At speed 1, a host's clock was set back by 3 s, which ground control should tolerate. Its shard was replaced, and a leader resigned.

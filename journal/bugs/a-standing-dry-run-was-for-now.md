@@ -1,5 +1,7 @@
 # The dry run of a standing order was for now
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **Found by** independent testing of the clients and connectors (model-run).
 
 **How it showed.** An order that starts in a week was said to arrive tomorrow. Another was said to fit, and its periods at night then failed.

@@ -1,5 +1,7 @@
 # A starved sequencer lost its term with no fault
 
+**Mechanism.** Leaders and shards. **Harm.** Security hole, crash or hang.
+
 **Found by** [the runs at ten times Kestrel](../ten-times-on-real-processes.md), as K30, K32, K53 and K66.
 
 **How it showed.** We ran the small fleet as a cluster on one machine, at speed 120 with eight jobs a second, and starved whichever site led. An idle sequencer needs 5.5% of a core there.

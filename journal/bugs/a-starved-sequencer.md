@@ -1,5 +1,7 @@
 # A sequencer under load lost its term, and its successor stayed behind
 
+**Mechanism.** Leaders and shards. **Harm.** Security hole, crash or hang.
+
 **Found by** [the runs at ten times Kestrel](../ten-times-on-real-processes.md), as K30 and K32.
 
 **How it showed.** At the peak, a sequencer lost its term with no fault, and no successor worked off the backlog.

@@ -1,5 +1,7 @@
 # One station that could not read its pieces failed jobs
 
+**Mechanism.** Products on the ground. **Harm.** Other broken promise.
+
 **How it showed.** A station took a product's pieces and went on beating, but every read of them gave an error. The job failed four hours after its deadline, with the product whole at another site, or still in orbit.
 
 **Found by.** A tester of faults on real processes, reading the code. The second case by its mender, in the simulator.

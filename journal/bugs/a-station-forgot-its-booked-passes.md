@@ -1,5 +1,7 @@
 # A station forgot its booked passes when it restarted
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **Found by** a review of the code (model-run), as K63.
 
 **How it showed.** A station that restarted while it heard no leader did not point for a booked pass.

@@ -1,5 +1,7 @@
 # A station named `ca` ended every start
 
+**Mechanism.** Security. **Harm.** Security hole, crash or hang.
+
 **Found by** independent testing of changes to a running fleet (model-run), as orbit 2.
 
 **How it showed.** The change was accepted, and `overfly up` then exited, at each later start too.

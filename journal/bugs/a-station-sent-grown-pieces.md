@@ -1,5 +1,7 @@
 # A station sent pieces too large to store in time
 
+**Mechanism.** Custody and second copies. **Harm.** Security hole, crash or hang.
+
 **How it showed.** A step on a station could hand on pieces of 255 MB. They have the same time to become durable as [those that hung a job](grown-piece-was-never-stored.md) when they came by radio.
 The hang itself was not repeated over a line.
 

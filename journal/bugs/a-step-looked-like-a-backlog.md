@@ -1,5 +1,7 @@
 # After a step of its clock, a shard took no submissions
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **Found by** independent testing of ground control (model-run), as core 4.
 
 **How it showed.** After a step of 1.5 s, a third of the keys got only 503 for a minute, with every site ready.

@@ -1,5 +1,7 @@
 # A stop after the upgrade lost fresh orbits
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing of the fleet's versions (model-run).
 
 **How it showed.** A fleet was upgraded and ran. After a stop whose file had other nodes, all satellites were back on their first orbits.

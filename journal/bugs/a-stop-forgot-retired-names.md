@@ -1,5 +1,7 @@
 # A stop forgot the names of retired nodes
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing of the fleet's versions (model-run), by reading.
 
 **How it showed.** After a stop whose file had other nodes, a retired name could join again. A retired node that this file still listed served again.

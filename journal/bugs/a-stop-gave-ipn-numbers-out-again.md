@@ -1,5 +1,7 @@
 # A stop gave `ipn:` numbers out again
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing of the fleet's versions (model-run), by reading.
 
 **How it showed.** After a stop whose file lacked a retired station, the next station had its number.

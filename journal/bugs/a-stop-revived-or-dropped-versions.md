@@ -1,5 +1,7 @@
 # A stop revived old versions, or dropped all orbits
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing of the operator's tools (model-run).
 
 **How it showed.** After two stops, retired satellites were back and got jobs. After a retirement and one stop, all satellites were back in their first orbits.

@@ -1,5 +1,7 @@
 # A stop put all satellites out of reach
 
+**Mechanism.** Changes of the fleet. **Harm.** Security hole, crash or hang.
+
 **Found by** independent testing of the operator's tools (model-run).
 
 **How it showed.** The orbits had drifted far from the first file. After a stop whose file lacked a retired station, no satellite could be reached, though none had lost its disk.

@@ -1,5 +1,7 @@
 # A stop went unnoticed, and old hardware overrode its file
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing of the fleet's versions (model-run).
 
 **How it showed.** A refit overrode the file of a stop or a restore that was also the upgrade. It also did if the stop's file gave the node its first hardware again, or only added a key such as `bookable`.

@@ -1,5 +1,7 @@
 # A stop's hardware waited for the last announced change
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing of the fleet's versions (model-run).
 
 **How it showed.** A stop took a refit back while another change was announced for 20 hours later. The refit held for those 20 hours.

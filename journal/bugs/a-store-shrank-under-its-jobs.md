@@ -1,5 +1,7 @@
 # A store shrank under its jobs
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing of changes to a running fleet (model-run), as orbit 3 and 9, and a review, as K58.
 
 **How it showed.** A smaller store took booked room and named no job. After a change of leader it could shrink below its data. Older bookings then counted for too little.

@@ -1,5 +1,7 @@
 # A test passed only on a slow host
 
+**Mechanism.** The check and the tests. **Harm.** Other broken promise.
+
 **Found by** CI.
 
 **How it showed.** `test_a_replaced_host_hears_of_new_orbits_and_the_merged_record_has_them` failed with "in the workload at 0.0 s, but sent at 5616.3 s".

@@ -1,5 +1,7 @@
 # Half of all products had no third copy
 
+**Mechanism.** Products on the ground. **Harm.** Lost data.
+
 **Found by.** Independent testing of storage (model-run), as storage 1.
 
 **How it showed.** With `product_copies = 3`, two erased disks lost 5 of 20 products, though every site had been ready.

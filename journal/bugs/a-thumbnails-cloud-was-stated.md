@@ -1,5 +1,7 @@
 # A product stated the cloud of a thumbnail
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed.** An order with `--max-cloud 16` was delivered with an `eo:cloud_cover` of 19. The true figure was 14.
 
 **Found by.** A tester of the clients' tools, on real processes.

@@ -1,5 +1,7 @@
 # A tile over two earlier ones looked back to one time
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed.** A forest went between the captures of a mosaic's two tiles. `change --since` that mosaic was ordered for a field on their border.
 One half of it showed a loss that the mosaic already had, or the other half missed one.
 

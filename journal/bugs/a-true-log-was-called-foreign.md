@@ -1,5 +1,7 @@
 # A true log was called foreign
 
+**Mechanism.** Backup and restore. **Harm.** Lost data.
+
 **How it showed.** At `3e71279`, one site missed a recovery, and another later came back on an old disk. After the upgrade the sites raised `records_lost` about the third, which alone had the
 latest job. Following the alarm's advice, or accepting the loss, lost that job.
 

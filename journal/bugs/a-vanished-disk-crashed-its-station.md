@@ -1,5 +1,7 @@
 # A disk that had gone crashed its station
 
+**Mechanism.** Disks and job records. **Harm.** Security hole, crash or hang.
+
 **How it showed.** In a fault check with large products, a site's folder was erased while it ran. The site ended with a traceback
 and a `crash`, where it should have reported a damaged disk.
 

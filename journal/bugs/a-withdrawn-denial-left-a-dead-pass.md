@@ -1,5 +1,7 @@
 # A job was admitted on a pass that its station had dropped
 
+**Mechanism.** Schedules and outages. **Harm.** Wrong answer.
+
 **Found by** independent testing of changes to a running fleet (model-run), as orbit 7.
 
 **How it showed.** A denial was withdrawn during one of its passes. A job that was expected in 53 s was still waiting after its deadline.

@@ -1,5 +1,7 @@
 # A site that woke from a pause blamed every site
 
+**Mechanism.** Blame. **Harm.** Wrong answer.
+
 **How it showed.** `delivery_held_up` named all control sites, healthy ones included (K21).
 
 **Found by.** A review of the code (model-run).

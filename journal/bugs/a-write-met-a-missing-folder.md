@@ -1,5 +1,7 @@
 # A write into a folder that had gone crashed its node
 
+**Mechanism.** Disks and job records. **Harm.** Security hole, crash or hang.
+
 **Found by** independent testing of the core (model-run), in two fault checks, as `no-crash`.
 
 **How it showed.** A site's disk was erased while it ran. Its next write of a large blob ended it with `FileNotFoundError` and a `crash`. It mended itself at its next start.

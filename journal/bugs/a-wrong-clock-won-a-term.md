@@ -1,5 +1,7 @@
 # With a site down, a leader whose clock had stepped ahead elected itself again
 
+**Mechanism.** Clocks. **Harm.** Wrong answer.
+
 **Found by.** Independent testing of the core (model-run), on real processes at `8b220018`.
 
 **How it showed.** One of three sites was down, and the leader's wall clock stepped two days ahead. It resigned, won the next term, and failed every open job as overdue.

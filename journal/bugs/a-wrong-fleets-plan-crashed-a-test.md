@@ -1,5 +1,7 @@
 # Another fleet's contact plan crashed a test
 
+**Mechanism.** The check and the tests. **Harm.** Security hole, crash or hang.
+
 **Found by** CI.
 
 **How it showed.** `test_every_promise_holds_under_hardship[long outages]` died of a segmentation fault in the route search. It passed alone.

@@ -1,5 +1,7 @@
 # A wrong object was served as the product
 
+**Mechanism.** The object store and expiry. **Harm.** Wrong answer.
+
 **How it showed.** After one object was copied over another, every site answered an analyst with 200 and somebody else's product (storage 5).
 
 **Found by.** Independent testing of storage (model-run).

@@ -1,5 +1,7 @@
 # A refusal's advice removed a last copy
 
+**Mechanism.** Products on the ground. **Harm.** Lost data.
+
 **How it showed.** Of five sites, one came back on a disk from before an earlier loss, two were erased, and two lost their records. `accept-loss` said to move a folder aside.
 That folder had the only copy of a product, which then counted as lost.
 

@@ -1,5 +1,7 @@
 # The advice to put old folders back lost the newer products
 
+**Mechanism.** Disks and job records. **Harm.** Lost data.
+
 **How it showed.** Two sites' old folders were put back as a refused `accept-loss` advised: "once the fleet serves, one site at a time".
 The fleet served before the first had fetched its share, so the 12 products that only those two sites had were lost.
 

@@ -1,5 +1,7 @@
 # With many tokens, each change cost megabytes, and a burst deposed the leader
 
+**Mechanism.** Security. **Harm.** Security hole, crash or hang.
+
 **How it showed** (stress 2 and 3). With 19,000 tokens, 150 more took the etcds from 0.4 to 3 GB, and 48 revocations at once ended the leader's term.
 
 **Found by.** Independent testing of crashes, hangs and overload (model-run).

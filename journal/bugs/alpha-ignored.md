@@ -1,5 +1,7 @@
 # A scene's alpha band was ignored
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed** (W15). A capture showed the colour that a scene has under its transparency, and not the earlier scene.
 
 **Found by.** The review at `3e71279`.

@@ -1,5 +1,7 @@
 # An accent in a comment hid the object store's keys
 
+**Mechanism.** The object store and expiry. **Harm.** Other broken promise.
+
 **Found by** independent testing of the clients and connectors (model-run).
 
 **How it showed.** A keys file in cp1252 was refused as if it had no keys.

@@ -1,5 +1,7 @@
 # An acknowledgement was counted twice
 
+**Mechanism.** Retries and the API. **Harm.** Security hole, crash or hang.
+
 **Found by** CI, where `test_a_client_that_waits_gets_its_answer_whole_however_often_it_is_asked` once hung (K81). Six loops of that test on four cores hung again within two minutes.
 
 **Cause.** A site waits until its client has acknowledged bytes beyond all that were written. It read the bytes in flight, and then the bytes acknowledged.

@@ -1,5 +1,7 @@
 # An added host could not get another address
 
+**Mechanism.** Hosts and input files. **Harm.** Security hole, crash or hang.
+
 **Found by** independent testing of the operator's tools (model-run), as operator 4.
 
 **How it showed.** Its node bound the old address, and crashed for ever.

@@ -1,5 +1,7 @@
 # An early delivery left a booked pass unanswered
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **Found by** the swarm.
 
 **How it showed.** In seed 3305374, a `missed_contact` between two healthy nodes named a job that had been delivered.

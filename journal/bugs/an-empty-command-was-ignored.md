@@ -1,5 +1,7 @@
 # A later job's empty command was ignored
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed.** A satellite that remembered the end of a forgotten job ignored the command by which a later job of that key took all its work away.
 
 **Found by.** A tester of an earlier fix, reading the code, and then a test in the simulator.

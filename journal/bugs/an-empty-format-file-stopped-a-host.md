@@ -1,5 +1,7 @@
 # An empty format file kept a host from starting
 
+**Mechanism.** Disks and job records. **Harm.** Security hole, crash or hang.
+
 **How it showed.** A power cut just after a folder had been copied left `format` and its spare empty. The host never started again.
 It blamed format 0, and advised a new folder.
 

@@ -1,5 +1,7 @@
 # A station that had lost its disk took denied passes
 
+**Mechanism.** Schedules and outages. **Harm.** Wrong answer.
+
 **Found by** a review of the code (model-run), as K59.
 
 **How it showed.** A station came back empty while it heard no leader, and pointed for passes that its owner had denied.

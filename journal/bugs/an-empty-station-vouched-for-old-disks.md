@@ -1,5 +1,7 @@
 # An empty station vouched for old disks
 
+**Mechanism.** Disks and job records. **Harm.** Wrong answer.
+
 **Found by** a review of the journal (model-run), as K10 to K12. [The first fix](old-disks-raised-no-alarm.md) had left these open.
 
 **How it showed.** All control sites started on disks from before a job, and the plain stations that answered had lost theirs. The job answered 404.

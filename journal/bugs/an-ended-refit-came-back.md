@@ -1,5 +1,7 @@
 # A change of hardware that a stop had ended came back
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing of the fleet's versions (model-run).
 
 **How it showed.** After two refits and two stops, twelve satellites had no cameras, although the last refit and the fleet file both gave them one.

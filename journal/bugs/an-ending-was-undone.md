@@ -1,5 +1,7 @@
 # A delivery was written for a shard that had been replaced
 
+**Mechanism.** Leaders and shards. **Harm.** Lost data.
+
 **Found by** independent testing of ground control (model-run).
 
 **How it showed.** A delivered job became `accepted` again. No release had this bug.

@@ -1,5 +1,7 @@
 # A run that never ended held up its study for ever
 
+**Mechanism.** Hosts and input files. **Harm.** Security hole, crash or hang.
+
 **Found by** a review of the code (model-run), as K41.
 
 **Cause.** A run had no limit.

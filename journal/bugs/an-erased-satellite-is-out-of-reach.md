@@ -1,5 +1,7 @@
 # An erased satellite that is far from its first orbit is out of reach
 
+**Mechanism.** Changes of the fleet. **Harm.** Security hole, crash or hang.
+
 **Found by** a review of the code (model-run), as K38. It was first fixed for restores, as below. [Hails](../hails.md) later fixed it for a satellite that loses its disk in service.
 
 **How it shows.** A satellite without crosslinks is moved by half an orbit, and then loses its disk. It is never heard again.

@@ -1,5 +1,7 @@
 # An image of a machine passed for its original
 
+**Mechanism.** The object store and expiry. **Harm.** Lost data.
+
 **How it showed.** An image has the machine's id, its paths and its inodes. Started while the original was stopped, it could delete the original's objects.
 The opposite went wrong too. A fleet whose disks were all replaced within a minute took itself for a copy, since a site vouched for the others only by renewing the mark.
 

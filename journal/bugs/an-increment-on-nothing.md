@@ -1,5 +1,7 @@
 # An increment was called verified although it could not be restored
 
+**Mechanism.** Backup and restore. **Harm.** Lost data.
+
 **How it showed.** With the first backup of a series rotated away, the next increment succeeded, and said that every file was there (operator 7).
 
 **Found by.** Independent testing of the operator's tools (model-run).

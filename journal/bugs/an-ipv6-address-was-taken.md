@@ -1,5 +1,7 @@
 # A host was given an IPv6 address, and crashed at every start
 
+**Mechanism.** Hosts and input files. **Harm.** Other broken promise.
+
 **How it showed.** `cluster init` and `cluster update` took `::1`. `endpoints.json` then had no valid URL, and the host ended with a traceback.
 
 **Found by.** A tester of the operator's tools, on real processes.

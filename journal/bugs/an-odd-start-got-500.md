@@ -1,5 +1,7 @@
 # A start without a date in UTC got 500
 
+**Mechanism.** Retries and the API. **Harm.** Security hole, crash or hang.
+
 **How it showed.** Desk 14: a standing order had `"starts": "0001-01-01T00:00:00+05:00"`.
 
 **Found by.** Independent testing of the order desk (model-run).

@@ -1,5 +1,7 @@
 # An OEM was not followed to its end, or was falsely refused
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing with public reports and files (model-run), as outside 5, 6, 13 and 14.
 
 **How it showed.** A burn on the second day left a satellite 428 km off. A file that was cut short called off a manoeuvre. Short and equatorial segments were "no orbit".

@@ -1,5 +1,7 @@
 # An OEM's segments were swapped
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing of changes to a running fleet (model-run), as orbit 4.
 
 **How it showed.** A satellite without crosslinks ended up 512 km from its ephemeris, in the orbit from before its burn.

@@ -1,5 +1,7 @@
 # An old ETag crashed each leader in turn
 
+**Mechanism.** Retries and the API. **Harm.** Security hole, crash or hang.
+
 **Found by** independent testing of ground control (model-run), as core 1.
 
 **How it showed.** New orbits with an outdated `If-Match` crashed the leader, and the client's retries crashed eight more.

@@ -1,5 +1,7 @@
 # An open console listed expired products as delivered
 
+**Mechanism.** The console and reports. **Harm.** Wrong answer.
+
 **Found by** independent testing of the console (model-run).
 
 **How it showed.** The list said "delivered" under "live" until the page was reloaded.

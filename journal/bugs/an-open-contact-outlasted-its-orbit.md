@@ -1,5 +1,7 @@
 # An open contact ran on after new orbits had ended it
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** a review of the code (model-run), as K64.
 
 **How it showed.** A contact that was open when a radio learned of new orbits carried data until its old end.

@@ -1,5 +1,7 @@
 # A flood with an operator's token delayed every other client
 
+**Mechanism.** Security. **Harm.** Security hole, crash or hang.
+
 **Found by.** A review of the code (model-run). A flood on real processes then showed it.
 
 **How it showed.** With 2,000 connections of one operator at a site, an analyst's call there took up to 5.5 s.

@@ -1,5 +1,7 @@
 # An order link that got 422
 
+**Mechanism.** Orders and the catalogue. **Harm.** Other broken promise.
+
 **How it showed.** The body of the `create-order` link of a STAPI search's collection was refused, since it had no `order_parameters`.
 
 **Found by.** A tester of the clients, on real processes.

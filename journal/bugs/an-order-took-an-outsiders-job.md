@@ -1,5 +1,7 @@
 # An order took an outsider's job
 
+**Mechanism.** Orders and the catalogue. **Harm.** Security hole, crash or hang.
+
 **How it showed.** Desk 3: a former member submitted jobs under the keys of a team's waiting parts. One order was then `delivered` with his picture,
 and another cancelled his job.
 

@@ -1,5 +1,7 @@
 # An order was taken for a window that was too far off
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **Found by** independent testing of the clients and connectors (model-run).
 
 **How it showed.** An order with a window 40 days off got 201, and failed a moment later.

@@ -1,5 +1,7 @@
 # A STAPI order's id was not its key
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **How it showed.** An order with the key `port.17` had the id `port%2E17`. A client that encoded that id for a path got 404, and the native calls knew no such key.
 
 **Found by.** A tester of the clients' tools, reading the code.

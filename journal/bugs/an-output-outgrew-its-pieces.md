@@ -1,5 +1,7 @@
 # An output that was several times its declared size fitted no contact
 
+**Mechanism.** Custody and second copies. **Harm.** Other broken promise.
+
 **Found by.** A review of the documents (model-run), as K78.
 
 **How it showed.** In a world whose outputs are six times their declared size, a job failed on an idle fleet. The same output came down if it was declared so large.

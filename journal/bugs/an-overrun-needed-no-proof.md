@@ -1,5 +1,7 @@
 # An overrun needed no proof
 
+**Mechanism.** Blame. **Harm.** Wrong answer.
+
 **Found by** a review of the code (model-run), as K88.
 
 **How it showed.** An overrun without a lag excused an hour on the ground. A bystander's overrun after a delivery excused that job's setbacks.

@@ -1,5 +1,7 @@
 # An oversize piece took another job's slot on a line, and nobody said so
 
+**Mechanism.** Custody and second copies. **Harm.** Other broken promise.
+
 **Found by** the swarm, in seed 248303928.
 
 **How it showed.** `delivery_held_up` named a job, and the record had no cause for it (P5.3).

@@ -1,5 +1,7 @@
 # A product whose last copy could not be read was not reported as missing
 
+**Mechanism.** Products on the ground. **Harm.** Lost data.
+
 **Found by** a review of the code (model-run), during independent testing of the core.
 
 **How it showed.** One holder's disk gave read errors, and the other's was erased. Clients got 503 with "ask again" for ever, and no alarm said that the product was out of reach.

@@ -1,5 +1,7 @@
 # A product that could not be read in the earlier backup stopped the next
 
+**Mechanism.** Backup and restore. **Harm.** Other broken promise.
+
 **How it showed.** `overfly backup --reuse` ended with exit 2, though the fleet had the product.
 
 **Found by.** A tester of the operator's tools, on real processes.

@@ -1,5 +1,7 @@
 # An analyst's cursor was refused after a restore
 
+**Mechanism.** Retries and the API. **Harm.** Wrong answer.
+
 **How it showed** (W6). An analyst who watched changes got 422 from the restored fleet, and was not told that their jobs had failed.
 
 **Found by.** The review at `3e71279`.

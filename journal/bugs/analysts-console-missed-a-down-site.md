@@ -1,5 +1,7 @@
 # An analyst's console was live while a control site was down
 
+**Mechanism.** The console and reports. **Harm.** Wrong answer.
+
 **Found by** independent testing of the clients and connectors (model-run).
 
 **How it showed.** With one site stopped, an operator's pill named it, and an analyst's said *live*.

@@ -1,5 +1,7 @@
 # Another job under the same key reset a job's start
 
+**Mechanism.** Retries and the API. **Harm.** Wrong answer.
+
 **Found by** the swarm.
 
 **How it showed.** In seed 1103301245, a job was admitted with a plan that was already late, and no failure named it.

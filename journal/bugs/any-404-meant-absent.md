@@ -1,5 +1,7 @@
 # Any 404 from the store counted as a deletion or a loss
 
+**Mechanism.** The object store and expiry. **Harm.** Other broken promise.
+
 **How it showed.** While a proxy answered 404 to everything, a good product was called lost, and a deleted one stayed in the store for ever (storage 7).
 
 **Found by.** Independent testing of storage (model-run).

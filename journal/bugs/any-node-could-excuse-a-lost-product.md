@@ -1,5 +1,7 @@
 # Any node could excuse a lost product
 
+**Mechanism.** The check and the tests. **Harm.** Wrong answer.
+
 **Found by** a review of the code (model-run), as K87 and K93.
 
 **How it showed.** `overfly check` let both copies of a product go after a satellite's `removal_asked`, after a removal that was never written, or after a bare `uploaded`.

@@ -1,5 +1,7 @@
 # The archive's cursors could go back
 
+**Mechanism.** Disks and job records. **Harm.** Wrong answer.
+
 **How it showed.** An accepted loss gave up a segment whose jobs were still in the old records, and kept a later one. Those jobs were archived again behind it, with lower cursors, and `GET /v1/changes` then left jobs out.
 
 **Found by.** A tester of the operator's tools, reading the code.

@@ -1,5 +1,7 @@
 # Valid area files crashed the worker, or were refused
 
+**Mechanism.** Orders and the catalogue. **Harm.** Security hole, crash or hang.
+
 **Found by** independent testing with public reports and files (model-run), as outside 11 and 13.
 
 **How it showed.** An accent in a `.prj` ended the worker. CGCS2000, a bare WGS 84 ellipsoid and a GeoPackage with mandatory heights were refused.

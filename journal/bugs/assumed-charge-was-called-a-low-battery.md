@@ -1,5 +1,7 @@
 # After a host was replaced, jobs were refused for low batteries that were not low
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed.** The host of 12 satellites with weak arrays was started on an empty folder. For over an hour the idle cluster refused 10 to 12 of 12 quotes, since "the batteries have too little energy left".
 
 **Found by.** A tester of an earlier fix, on real processes.

@@ -1,5 +1,7 @@
 # Whoever read a backup could make links to later products
 
+**Mechanism.** Backup and restore. **Harm.** Security hole, crash or hang.
+
 **How it showed.** A link that was signed with a token's hash got 200. Every backup has those hashes.
 
 **Found by.** A review of the code (model-run).

@@ -1,5 +1,7 @@
 # No backup could be taken after an accepted loss
 
+**Mechanism.** Backup and restore. **Harm.** Security hole, crash or hang.
+
 **How it showed** (C32). `overfly backup` failed on a job that `accept-loss` had found by its product, until that job was archived hours later.
 
 **Found by.** The review at `3e71279`.

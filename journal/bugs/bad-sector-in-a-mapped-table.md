@@ -1,5 +1,7 @@
 # A bad sector in a mapped contact table killed nodes again and again
 
+**Mechanism.** Disks and job records. **Harm.** Security hole, crash or hang.
+
 **How it showed.** A process that touches such a page gets SIGBUS. Its replacement was forked with the same mapping, and died too, until the launcher was restarted.
 
 **Found by.** Its mender, reading the code, and then on real processes with tables that were cut short.

@@ -1,5 +1,7 @@
 # A bad sector kept a node down for ever
 
+**Mechanism.** Disks and job records. **Harm.** Security hole, crash or hang.
+
 **How it showed.** A node whose database had a sector that stayed unreadable failed at every start, until its disk was replaced.
 
 **Found by.** Not recorded; it was found while other bugs were being fixed.

@@ -1,5 +1,7 @@
 # Bookings crowded out the replacement of a lost copy
 
+**Mechanism.** Custody and second copies. **Harm.** Lost data.
+
 **Found by** the swarm.
 
 **How it showed.** In a jammed fleet that had lost many satellites, saved pieces had one holder for hours, while its links carried other jobs' data.

@@ -1,5 +1,7 @@
 # Bright ground showed an old change
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed.** Two equal, cloudless scenes had bright patches of 100 m. In pixels of about 300 m, `change` marked 105 of 926 as grown, since an older scene was bare.
 
 **Found by.** The mender of [an earlier bug](roofs-showed-an-old-change.md).

@@ -1,5 +1,7 @@
 # A burst of orders deposed the leader, and then stopped admission
 
+**Mechanism.** Leaders and shards. **Harm.** Security hole, crash or hang.
+
 ## The problem
 
 Each check of an analyst's quota or fair share went over every live job, and hundreds of checks ran in one turn of the leader's

@@ -1,5 +1,7 @@
 # `change` compared a scene with its neighbour
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed** (W11). Where two scenes of one day overlapped, as neighbouring Sentinel-2 tiles do, a felled forest showed no
 change.
 

@@ -1,5 +1,7 @@
 # Change between unlike scenes
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed.** `change` between a scene with near infrared and a later one without said that all vegetation had gone.
 
 **Found by.** A tester of the clients.

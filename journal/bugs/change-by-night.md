@@ -1,5 +1,7 @@
 # `change` by night reported lost vegetation
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed** (W12). `overfly order change --any-light` by night reported 42% of the tutorial's port as lost vegetation.
 
 **Found by.** The review at `3e71279`.

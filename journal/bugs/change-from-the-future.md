@@ -1,5 +1,7 @@
 # A change was measured from its future
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed** (W16). A `--since` in the future was accepted, and every coming loss of vegetation was reported as a gain.
 
 **Found by.** The review at `3e71279`.

@@ -1,5 +1,7 @@
 # `change` of a before and an after showed older changes where either had a hole
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed.** Two captures of one tile, hours apart. The later one was 70% cloud, yet the product had no hole, and 5% of it was marked as changed. Those were the changes of the month before the earlier capture.
 
 **Found by.** A tester of products, on real processes.

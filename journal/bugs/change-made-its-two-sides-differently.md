@@ -1,5 +1,7 @@
 # `change` made its two sides in different ways
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed.** User 2 and K27: at 50 m, 47 pixels of the tutorial's unchanged harbour were marked. A felling of 500 m was a hole.
 
 **Found by.** Independent testing of an analyst's work (model-run), and a review of the code (model-run).

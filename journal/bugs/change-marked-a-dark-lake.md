@@ -1,5 +1,7 @@
 # `change` marked a dark lake
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed.** User 3: 31% of an unchanged lake was marked.
 
 **Found by.** Independent testing of an analyst's work (model-run).

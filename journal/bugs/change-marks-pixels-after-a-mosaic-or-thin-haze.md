@@ -1,5 +1,7 @@
 # `change` marked wrong pixels after a cloudy mosaic or thin haze
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **Found by** independent testing of `change` (model-run).
 
 **How it showed.** `--since` a partly cloudy mosaic marked up to 1.4% of a felling that the mosaic had shown. On unchanged forest, haze with a tenth of a cloud's opacity marked 394 of 4,160 pixels.

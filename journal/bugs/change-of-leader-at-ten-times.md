@@ -1,5 +1,7 @@
 # A change of leader at ten times Kestrel took five tries
 
+**Mechanism.** Leaders and shards. **Harm.** Security hole, crash or hang.
+
 ## The problem
 
 Ten times Kestrel ran on 20 machines at speed 15, with 2,844 live jobs, 140 stations and seven shards. A tenth of the satellites lost power, and then the sequencer's machine.

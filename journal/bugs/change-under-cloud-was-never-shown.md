@@ -1,5 +1,7 @@
 # A change that was first under cloud was never shown
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed.** User 1: 25 of 25 fellings read "no data, no change, no change" over three periods.
 
 **Found by.** Independent testing of an analyst's work (model-run).

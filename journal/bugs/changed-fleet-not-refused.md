@@ -1,5 +1,7 @@
 # A changed fleet was accepted with jobs under way
 
+**Mechanism.** Changes of the fleet. **Harm.** Security hole, crash or hang.
+
 **How it showed (C27).** With a job under way, the hosts were stopped, the leader's last, and a satellite was retired. No host refused the
 new fleet, and every leader crashed.
 

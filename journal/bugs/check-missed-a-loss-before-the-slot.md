@@ -1,5 +1,7 @@
 # The check missed a loss that came before the slot
 
+**Mechanism.** The check and the tests. **Harm.** Other broken promise.
+
 **How it showed.** A job waited for daylight, with a slot on s-013 from 66,680 s. That satellite stopped for good at 17,651 s, and was named for the job at 47,145 s. No other could serve, so the job failed.
 The check called that unexcused.
 

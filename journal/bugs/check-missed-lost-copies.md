@@ -1,5 +1,7 @@
 # The check passed records that break promise 2
 
+**Mechanism.** The check and the tests. **Harm.** Lost data.
+
 **How it showed (L12).** Four hand-made records passed, and so did the runs in which saved data was deleted or left alone.
 
 **Found by.** The review at `3e71279`.

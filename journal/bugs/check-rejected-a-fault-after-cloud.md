@@ -1,5 +1,7 @@
 # The check rejected a real fault of a job that cloud had made late
 
+**Mechanism.** The check and the tests. **Harm.** Other broken promise.
+
 **How it showed.** Once, the check rejected the failure of a job after a real station reboot, when cloud had already made the job late.
 That record was not kept, so this was traced by reading, and staged.
 

@@ -1,5 +1,7 @@
 # The clearest capture had one holder
 
+**Mechanism.** Custody and second copies. **Harm.** Lost data.
+
 **How it showed (L5).** With `deliver_best`, the loss of one satellite took the clearest capture, hours after it was taken. Later captures
 were then deleted for being no clearer than the lost one, and the job failed with nothing.
 

@@ -1,5 +1,7 @@
 # The clients guessed
 
+**Mechanism.** Retries and the API. **Harm.** Wrong answer.
+
 **How it showed.** `overfly order` without `--key` that got no answer did not say what key it had made, so the only way on was to
 order twice. `--since 2027-06-21` meant midnight even if a product had that key. `Client.changes()` missed what happened before its first change was asked for.
 

@@ -1,5 +1,7 @@
 # A leader whose clock was ahead delivered nothing
 
+**Mechanism.** Clocks. **Harm.** Security hole, crash or hang.
+
 **How it showed (C15).** At speed 3, with the leader's clock 0.6 s ahead, no job was delivered. The guide allows two mission seconds.
 
 **Found by.** The review at `3e71279`.

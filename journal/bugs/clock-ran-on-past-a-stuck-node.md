@@ -1,5 +1,7 @@
 # The clock sped up while nodes were stuck
 
+**Mechanism.** Clocks. **Harm.** Security hole, crash or hang.
+
 **How it showed.** In [the same day](spares-wedged-every-station.md), no station did anything for minutes. The clock had been slowed to about 15, but went back to over 50, and hours passed. The contract says
 that a host which cannot keep up costs only time.
 

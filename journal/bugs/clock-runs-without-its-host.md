@@ -1,5 +1,7 @@
 # The clock ran on without a frozen or slow host
 
+**Mechanism.** Clocks. **Harm.** Security hole, crash or hang.
+
 **How it showed (C20).** Every process of `overfly up` was frozen for 70 s at speed 400, and all its jobs failed. So did those of a run
 at speed 20,000.
 

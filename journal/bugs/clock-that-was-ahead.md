@@ -1,5 +1,7 @@
 # A site whose clock had been ahead failed jobs after it was put right
 
+**Mechanism.** Clocks. **Harm.** Security hole, crash or hang.
+
 **How it showed (C16).** A site started with its clock a day ahead, and was restarted with the right time, as the guide says. Most jobs
 of the next hours failed.
 

@@ -1,5 +1,7 @@
 # Cloud was measured beside the ground that was ordered
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed.** A tile that was seen from 55 degrees stated 44.6% of cloud, and 70.3% of its product was holes. A limit on cloud went by the same figure,
 so a clear tile could be captured again, and a cloudy one delivered.
 

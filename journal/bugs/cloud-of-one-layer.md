@@ -1,5 +1,7 @@
 # A GFS file gave a clear sky
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed** (W14). A GFS file with all its levels gave a clear sky everywhere.
 
 **Found by.** The review at `3e71279`.

@@ -1,5 +1,7 @@
 # A cloudy job that outlived its window
 
+**Mechanism.** Planning and repair. **Harm.** Security hole, crash or hang.
+
 **How it showed (C29).** A job with a deadline of ten days was still `processing` two days after the window of its cloudy tile had closed.
 
 **Found by.** The review at `3e71279`.

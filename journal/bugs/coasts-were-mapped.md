@@ -1,5 +1,7 @@
 # Damage to the cached coasts reached running nodes
 
+**Mechanism.** Imaging. **Harm.** Lost data.
+
 **How it showed.** If the cache was overwritten while a process ran, its pictures changed. If it was cut short, the process died of SIGBUS, and so did each node that was forked in its place.
 
 **Found by.** A tester of an earlier fix, reading the code. Its mender found the wrong pictures.

@@ -1,5 +1,7 @@
 # A confirmation of another request
 
+**Mechanism.** Retries and the API. **Harm.** Wrong answer.
+
 **How it showed.** A client that sent an open question with another request, as one does that keeps `Overfly-Confirm` among its default headers, had the first
 try carried out. The second request was dropped, and got the first one's answer.
 

@@ -1,5 +1,7 @@
 # Ground control that was behind delivered nothing
 
+**Mechanism.** Retries and the API. **Harm.** Other broken promise.
+
 **Found by** the swarm, as K31.
 
 **How it showed.** In seeds 2001436415 and 2001436425, ground control is twenty times too slow. Products lay at two sites for hours, and 109 and 146 jobs failed.

@@ -1,5 +1,7 @@
 # A plan used a contact that opened during a planned outage
 
+**Mechanism.** Schedules and outages. **Harm.** Other broken promise.
+
 **How it showed** (B5). A job whose commands were held back was booked on a satellite from 8,280 s, though that was out until
 8,321 s.
 

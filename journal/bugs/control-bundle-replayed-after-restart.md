@@ -1,5 +1,7 @@
 # A control bundle could be replayed after a restart
 
+**Mechanism.** Security. **Harm.** Security hole, crash or hang.
+
 **How it showed** (K49). A satellite that had restarted, or a new leader, took a bundle of the last six hours once more. No harm from that is known.
 
 **Found by.** A review of the code and its documents (model-run).

@@ -1,5 +1,7 @@
 # A corrupt product could wait days to be found
 
+**Mechanism.** Products on the ground. **Harm.** Lost data.
+
 **How it showed.** The documents listed it as a limit. Meanwhile the loss of one more disk loses the product.
 
 **Found by.** The review at `3e71279`, reading the documents.

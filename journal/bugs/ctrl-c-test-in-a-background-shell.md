@@ -1,5 +1,7 @@
 # A test of Ctrl-C failed in a background shell
 
+**Mechanism.** The check and the tests. **Harm.** Other broken promise.
+
 **How it showed.** `test_after_ctrl_c_the_same_command_does_only_the_runs_that_are_missing` failed whenever the tests were started with `&` by a shell without job control.
 
 **Found by.** The review at `3e71279`, running the test suite.

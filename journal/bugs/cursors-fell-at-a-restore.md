@@ -1,5 +1,7 @@
 # Cursors fell at a second restore
 
+**Mechanism.** Backup and restore. **Harm.** Wrong answer.
+
 **How it showed** (W5). After a restore, `accept-loss` and another restore, cursors were half of what they had been, and a watcher heard of no job again.
 
 **Found by.** The review at `3e71279`.

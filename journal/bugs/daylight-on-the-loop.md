@@ -1,5 +1,7 @@
 # Dry runs that wait for daylight deposed the leader
 
+**Mechanism.** Planning and repair. **Harm.** Security hole, crash or hang.
+
 **How it showed** (C3). An analyst with no quota sent dry runs of 498 captures with `"start": "when_possible"`, and the leader lost its term.
 
 **Found by.** The review at `3e71279`.

@@ -1,5 +1,7 @@
 # An order was refused if its next daylight was over two days off
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **Found by.** Independent testing as an analyst (model-run), as user 7.
 
 **How it showed.** An order for Gothenburg on 4 January was refused, with a reason that blamed the satellites. With `--not-before 3d` it fitted.

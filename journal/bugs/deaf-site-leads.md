@@ -1,5 +1,7 @@
 # A site that could send but not receive took the lead and kept it
 
+**Mechanism.** Leaders and shards. **Harm.** Security hole, crash or hang.
+
 **How it showed (C12).** Nothing reached one site of five. It heard no leader, won the election, and kept the lead, since its own
 heartbeats arrived. Every site answered 503 while `/servingz` was green. If it had lost the records too, it could not lead, but was
 still chosen to hold products, and their jobs failed.

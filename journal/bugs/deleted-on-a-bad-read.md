@@ -1,5 +1,7 @@
 # Products were deleted for a bad read
 
+**Mechanism.** Products on the ground. **Harm.** Lost data.
+
 **How it showed (L3).** Seconds of read errors lost every product that was asked for meanwhile. So did one wrong bit in a different part of
 each copy, and a caller that stated a wrong checksum.
 

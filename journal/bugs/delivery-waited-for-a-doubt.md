@@ -1,5 +1,7 @@
 # A delivery waited because its site was blamed for another job
 
+**Mechanism.** Products on the ground. **Harm.** Other broken promise.
+
 **How it showed** (B20). Seed 47400893 logged `delivery_held_up` though no fault had struck. The product had been at both sites for 51 s.
 
 **Found by.** The swarm, seed 47400893, in the review at `3e71279`.

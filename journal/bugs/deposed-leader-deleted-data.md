@@ -1,5 +1,7 @@
 # A deposed leader had a saved capture deleted
 
+**Mechanism.** Leaders and shards. **Harm.** Lost data.
+
 **How it showed (L1).** A paused leader woke while no site led, and heard of an attempt that its successor had planned. A saved
 capture went from three holders to none, with only pauses and reboots.
 

@@ -1,5 +1,7 @@
 # Detections failed across the antimeridian
 
+**Mechanism.** Imaging. **Harm.** Other broken promise.
+
 **How it showed** (B26). The example `water` failed its job for an area across the antimeridian.
 
 **Found by.** The review at `3e71279`.

@@ -1,5 +1,7 @@
 # STAPI called detections an image
 
+**Mechanism.** Imaging. **Harm.** Other broken promise.
+
 **How it showed.** An order joined the detections of a plug-in. In a fleet without that plug-in, as after a restore, its link to the product had the type of a GeoTIFF.
 
 **Found by.** A tester of the operator's tools, reading the code.

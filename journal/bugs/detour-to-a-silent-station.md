@@ -1,5 +1,7 @@
 # A job failed while its product waited at the end of a detour
 
+**Mechanism.** Custody and second copies. **Harm.** Lost data.
+
 **How it showed.** The sites were paused, so a satellite landed its product at a station that was not in the plan. That station then fell silent, and the copies in orbit
 were lost. The job failed an hour or two after its deadline, not four, and its reason named no station. The station was back in time, with the whole product.
 

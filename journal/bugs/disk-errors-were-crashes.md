@@ -1,5 +1,7 @@
 # A disk's errors were taken for bugs
 
+**Mechanism.** Disks and job records. **Harm.** Lost data.
+
 **How it showed.** On a full disk, or with write errors, nodes ended with a traceback and a `failure` of kind `crash`. So did a site whose API process died of SIGBUS,
 because `disk.sqlite-shm` was cut short under it. If the site's own process touched that file first, it died with no word at all.
 

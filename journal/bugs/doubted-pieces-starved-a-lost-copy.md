@@ -1,5 +1,7 @@
 # Doubted pieces took the passes that a lost copy needed
 
+**Mechanism.** Custody and second copies. **Harm.** Security hole, crash or hang.
+
 **Found by** the swarm, seed 3619319, after [lost copies got other jobs' link time](bookings-crowded-out-a-lost-copy.md).
 
 **How it showed.** Two pieces had one holder for 3.4 hours. Its neighbours took hardly any new piece, so it had only its passes.

@@ -1,5 +1,7 @@
 # Requests for confirmations bred more of them
 
+**Mechanism.** Custody and second copies. **Harm.** Other broken promise.
+
 **How it showed.** On real processes and a busy host, the leader sent 11,865 `Resend`s in two busy hours of the reference day, where it had sent
 186 at `3e71279`. It read 13,134 stations' reports against 4,593, deliveries were held up, and the clock was slowed again and again.
 

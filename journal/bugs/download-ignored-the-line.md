@@ -1,5 +1,7 @@
 # A download that one site fetched from another ignored the line
 
+**Mechanism.** Products on the ground. **Harm.** Other broken promise.
+
 **How it showed (B21).** A product of 1,200 MB came through a site that did not hold it at once, over a line of 60 Mbps.
 
 **Found by.** The fault check, by its rule `relay-rate`, in the review at `3e71279`.

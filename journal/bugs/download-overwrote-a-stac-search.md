@@ -1,5 +1,7 @@
 # A download overwrote the user's own STAC file
 
+**Mechanism.** Orders and the catalogue. **Harm.** Lost data.
+
 **How it showed.** `overfly order --aoi port.json --key port --download .` replaced `port.json`, a saved STAC search, with the product's item.
 
 **Found by.** A tester of the clients' tools, on real processes.

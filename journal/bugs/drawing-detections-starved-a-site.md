@@ -1,5 +1,7 @@
 # Drawing detections starved a site
 
+**Mechanism.** Imaging. **Harm.** Security hole, crash or hang.
+
 **How it showed.** One analyst asked the leader's site for the quick look of 30,000 detections, and that held up other analysts at other sites.
 
 **Found by.** A tester of the clients' tools.

@@ -1,5 +1,7 @@
 # A later accepted loss kept the wrong segments
 
+**Mechanism.** Backup and restore. **Harm.** Lost data.
+
 **How it showed.** At a third accepted loss, one disk from between the first two made the fleet give up a segment that its records included, so unrelated jobs lost their owners and histories.
 And at a second loss, a segment that had been given up came back beside a later one with the same key, whose job had no product. Every backup then failed.
 With those two cases mended, a disk from between two losses still outvoted newer records or disks, and records from between them a newer disk.

@@ -1,5 +1,7 @@
 # `cluster update` took edits that it could not make safe
 
+**Mechanism.** Hosts and input files. **Harm.** Security hole, crash or hang.
+
 **How it showed.** It accepted two control sites on one host, and another `speed` or `starts`, which makes mission time jump. It put satellites on a ground host whose stations were all retired. And the guide said that a renewal answers leaked keys, though the first token, which is in the same bundle, stayed valid.
 
 **Found by.** A tester of the operator's tools.

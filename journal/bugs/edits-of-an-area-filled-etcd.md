@@ -1,5 +1,7 @@
 # One analyst's edits made every etcd take gigabytes
 
+**Mechanism.** Orders and the catalogue. **Harm.** Security hole, crash or hang.
+
 **How it showed** (stress 1). Sixty threads repeated a 10 kB edit of a standing order's area, and the five etcds went from 144 MB to 3.2 GB.
 
 **Found by.** Independent testing of crashes, hangs and overload (model-run).

@@ -1,5 +1,7 @@
 # Elements, areas and weather were misread without a word
 
+**Mechanism.** Hosts and input files. **Harm.** Wrong answer.
+
 **Elements.** Any line that did not begin with `1 ` or `2 ` was a title, so an indented satellite vanished. Lines are now stripped, and one that has a TLE's numbers is never a title.
 An OMM's theory, frame, centre and time system were not read at all. All five formats now become the same fields, which one function checks.
 The `sgp4` package reads OMMs too, but its XML reader knows no namespaces and it checks none of those fields, so only its checksum and its Alpha-5 numbers are used.

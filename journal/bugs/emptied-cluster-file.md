@@ -1,5 +1,7 @@
 # A killed restore emptied the operator's cluster file
 
+**Mechanism.** Hosts and input files. **Harm.** Lost data.
+
 **How it showed** (L17). `overfly restore --bundles` was killed just as it opened `cluster.toml`. The file was empty, and no
 command could use the bundle again. A full disk did the same, and so did `overfly cluster update`.
 

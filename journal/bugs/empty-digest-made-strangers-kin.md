@@ -1,5 +1,7 @@
 # A restore took another fleet's folder of format 1
 
+**Mechanism.** Backup and restore. **Harm.** Wrong answer.
+
 **Found by** independent testing of the operator's tools (model-run).
 
 **How it showed.** Two unrelated fleets had each archived a job. `overfly restore --disks` took both folders, and served the other fleet's product.

@@ -1,5 +1,7 @@
 # A cluster on empty folders took itself for a new one
 
+**Mechanism.** Disks and job records. **Harm.** Wrong answer.
+
 **How it showed** (W2). All control sites were started on empty `--data` folders, as when volumes are not mounted. They founded a new fleet, and
 answered 404 for a delivered job.
 

@@ -1,5 +1,7 @@
 # A small job took gigabytes of its host
 
+**Mechanism.** Imaging. **Harm.** Security hole, crash or hang.
+
 **How it showed** (C4). A job of 22 MB took 3.7 GB of its host, through twelve mosaics of two specks 300 km apart.
 
 **Found by.** The review at `3e71279`.

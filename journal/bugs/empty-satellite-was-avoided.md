@@ -1,5 +1,7 @@
 # One lost report kept an empty satellite out of all plans
 
+**Mechanism.** Planning and repair. **Harm.** Wrong answer.
+
 **How it showed (W24).** A rollback brought back an ended job's data, and the satellite deleted it when told to. Its report of that was lost.
 Twelve hours later, a job that only it could serve was refused.
 

@@ -1,5 +1,7 @@
 # `OVERFLY_URL` beat `--data`
 
+**Mechanism.** Hosts and input files. **Harm.** Wrong answer.
+
 **How it showed.** With `OVERFLY_URL` naming one fleet, `overfly cancel port --data B` cancelled that fleet's job, and not B's.
 
 **Found by.** A tester of the clients' tools, on real processes.

@@ -1,5 +1,7 @@
 # `change` found changes between equal scenes
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed.** With two identical scenes of small fields, 17% of the ground was marked as lost or gained. Where only the near infrared of the later scene had no data, all forest was marked as lost.
 
 **Found by.** A tester of the clients' tools, on real processes.

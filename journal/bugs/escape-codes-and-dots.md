@@ -1,5 +1,7 @@
 # A pause's reason could command a terminal, and two keys had no link
 
+**Mechanism.** The console and reports. **Harm.** Security hole, crash or hang.
+
 **How it showed.** `overfly trail` printed a pause's reason with its escape codes. The console and STAPI's links could not open the jobs `.` and `..`.
 
 **Found by.** The review at `3e71279`.

@@ -1,5 +1,7 @@
 # No site served while etcd's leader could send only small packets
 
+**Mechanism.** Disks and job records. **Harm.** Other broken promise.
+
 **How it showed.** Of three sites, the one with etcd's leader could send no packet of over 1,400 bytes. All three answered 503 for as long as that lasted.
 
 **Found by.** A tester of [an earlier fix](product-site-took-no-job-data.md), on real processes.

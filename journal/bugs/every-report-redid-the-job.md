@@ -1,5 +1,7 @@
 # Every report made the leader go over its whole job again
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed.** Three busy hours of the reference day on real processes ran at speeds of 56 to 82, where they had run
 at 111 to 118, and p95 rose from 69 to between 77 and 91 min. The simulator showed nothing, since it charges no time.
 

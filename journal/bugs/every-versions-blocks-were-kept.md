@@ -1,5 +1,7 @@
 # Every version's blocks were kept
 
+**Mechanism.** Changes of the fleet. **Harm.** Other broken promise.
+
 **Found by** a review of the code (model-run), as K75.
 
 **How it showed.** By reading, a host kept one table of each block for every version of the last ten days.

@@ -1,5 +1,7 @@
 # The check accepted the loss of what was never booked
 
+**Mechanism.** The check and the tests. **Harm.** Wrong answer.
+
 **Found by** a review of the code (model-run), as K89 and K90, and a second review of the fixes to the check.
 
 **How it showed.** 1 MB took the room of a job in an empty store, and the gap between two passes was a denied pass. A plan that had been replaced could lose a pass or an orbit,

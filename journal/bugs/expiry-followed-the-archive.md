@@ -1,5 +1,7 @@
 # Expiry was up to eight hours late
 
+**Mechanism.** The object store and expiry. **Harm.** Other broken promise.
+
 **Found by.** Independent testing of storage (model-run), as storage 8.
 
 **How it showed.** With `archive_after_h = 48`, a product was served three hours after its days were over.

@@ -1,5 +1,7 @@
 # `explain` said that a delivered order was never admitted
 
+**Mechanism.** The console and reports. **Harm.** Wrong answer.
+
 **Found by.** Independent testing of the clients (model-run), at `0096d7f5`.
 
 **How it showed.** For the key of an order in parts, it advised ordering again.

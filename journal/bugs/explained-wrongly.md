@@ -1,5 +1,7 @@
 # `explain` put time and steps in the wrong place
 
+**Mechanism.** The console and reports. **Harm.** Wrong answer.
+
 **How it showed** (W29). For a running fleet, `explain` showed a reboot between two steps as waiting for a processor, and showed
 the latest plan's satellites though an earlier plan had made the product. For a record, it and `report` showed the wait for
 daylight as uplink.

@@ -1,5 +1,7 @@
 # A stalled job's storage overtook a plan that was not yet saved
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed.** By reading, and then staged. No swarm seed had met it.
 
 **Cause.** A job that waits for a repair books the room that its data takes, whether or not it fits. A repair that overfills a store in this way waits until the plans that have found room there are saved.

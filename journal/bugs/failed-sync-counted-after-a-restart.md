@@ -1,5 +1,7 @@
 # A restarted node counted a commit whose sync had failed
 
+**Mechanism.** Disks and job records. **Harm.** Lost data.
+
 **How it showed.** Every sync failed at two sites. Each wrote a product to its log, failed to sync it and stopped. Each then restarted and said that it
 kept the product, so the job was delivered with one durable copy. Nothing was lost, but a power cut there and the loss of the third disk would have lost it.
 

@@ -1,5 +1,7 @@
 # False reasons for failing
 
+**Mechanism.** Blame. **Harm.** Wrong answer.
+
 **How it showed (W28).** A job whose clearest capture could not come down failed for crosslinks that its fleet does not have, and "the cause is
 unknown". One whose output was too large for any store named six healthy nodes.
 

@@ -1,5 +1,7 @@
 # Messages and figures that were not true
 
+**Mechanism.** The console and reports. **Harm.** Wrong answer.
+
 | what was said | why | now |
 |---|---|---|
 | "No satellite can be commanded", for a window in the past or over 30 days ahead | One sentence stood for every capture without an opportunity. | The refusal names the `window`, and gives the fleet's own date, which is often not the analyst's. |

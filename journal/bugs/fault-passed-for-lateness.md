@@ -1,5 +1,7 @@
 # A fault passed for lateness, and its job was late with no event
 
+**Mechanism.** Blame. **Harm.** Other broken promise.
+
 **How it showed.** In a world that varies, a job's relay was down for 40 minutes, and the satellite with its capture was lost. The job was captured
 again and was 21 minutes late. Its repair blamed nobody, and no `failure` named it in time.
 

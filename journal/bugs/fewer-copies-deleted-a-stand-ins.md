@@ -1,5 +1,7 @@
 # A lower `product_copies` deleted a stand-in's copy
 
+**Mechanism.** Products on the ground. **Harm.** Lost data.
+
 **Found by** a review of the code (model-run), during independent testing of the ground disks.
 
 **How it showed.** One of a product's three sites was lost, and a fourth stood in. Once the number was lowered to two, that site deleted its copy (P15.12).

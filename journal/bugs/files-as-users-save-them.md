@@ -1,5 +1,7 @@
 # Areas and orbits were misread without a word
 
+**Mechanism.** Hosts and input files. **Harm.** Wrong answer.
+
 The guides for analysts and for orbits were followed from a wheel, with files in the states in which tools leave them. Encodings, line ends and
 coordinate systems were all read correctly. These were not:
 

@@ -1,5 +1,7 @@
 # Commands wrote over the user's files
 
+**Mechanism.** Hosts and input files. **Harm.** Lost data.
+
 **How it showed** (L16). `overfly demo --out out` deleted the tutorial's downloads in `out/products` and replaced `fleet.toml`.
 `overfly up --data DIR` replaced a `fleet.toml` there. Reading every place that writes or deletes showed more: `up` deleted a
 cluster's `endpoints.json`, `study` replaced `summary.csv`, `report` replaced any `report.html`, a download and `--products`

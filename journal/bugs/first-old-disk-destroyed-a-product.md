@@ -1,5 +1,7 @@
 # The first old disk to return destroyed the product on the second
 
+**Mechanism.** Products on the ground. **Harm.** Lost data.
+
 **How it showed.** Two accepted losses had forgotten two jobs of one key, and each product was on one old disk. The earlier job's disk came back first, and its product took the key.
 When the other came back, the only copy of the later product was deleted to make way for it.
 

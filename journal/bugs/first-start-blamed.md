@@ -1,5 +1,7 @@
 # A cluster's first start was logged as holding up admissions
 
+**Mechanism.** Blame. **Harm.** Other broken promise.
+
 **How it showed** (B6). `admission_held_up` named a plain station, which no client calls. It was also logged once in a cluster without faults.
 
 **Found by.** The review at `3e71279`.

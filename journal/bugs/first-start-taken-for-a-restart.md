@@ -1,5 +1,7 @@
 # A slow first start was listed as a restart
 
+**Mechanism.** Hosts and input files. **Harm.** Wrong answer.
+
 **How it showed.** `test_a_first_start_is_no_restart_and_a_second_is` failed once in CI, after passing in several whole runs: a control site of a new cluster had a `restarted` incident.
 
 **Cause, by reading.** The run's logs were not kept. The leader took a node's start for its first only while `Membership.is_founding` held. That flag answers another question, whether

@@ -1,5 +1,7 @@
 # The first token went to whoever took a down site's port
 
+**Mechanism.** Security. **Harm.** Security hole, crash or hang.
+
 **How it showed.** Under `overfly up`, the launcher reserved each port with a bound socket that had `SO_REUSEADDR`, so that its node could listen there.
 So could anybody. With one site killed, a process of another user bound its API port in 11,104 of 297,570 tries over 3 s. Clients fail over by themselves, and
 would have sent it an operator's token that could not be replaced. A launcher that was killed also left `endpoints.json` behind, with all its ports free.

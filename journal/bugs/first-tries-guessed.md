@@ -1,5 +1,7 @@
 # `admission_held_up` named jobs that had never waited
 
+**Mechanism.** Retries and the API. **Harm.** Wrong answer.
+
 ## The problem
 
 A job's time counts from its client's first try, and a try that a fault has lost leaves no trace. So after any fault of a control site, the leader assumed the

@@ -1,5 +1,7 @@
 # Five new sites once made no snapshot in two minutes
 
+**Mechanism.** Disks and job records. **Harm.** Other broken promise.
+
 **This is not traced.** The fixture of `tests/cluster/test_etcd_damage.py` starts five sites with two writers each, and waits for etcd's first snapshot, which comes after 1,000 entries. That takes 2 s.
 In one run of all tests at `0ac445b2`, on a machine whose load reached 176, it had not come after 120 s. The sites' own logs were not kept.
 

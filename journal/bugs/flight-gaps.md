@@ -1,5 +1,7 @@
 # A job lost its energy or its turn to a fault that was over before it came
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed** (B11). In three ways, a job was booked before ground control had heard some news, and its satellite then refused it.
 Ground control cannot wait for such news. So each fix keeps the satellite to what ground control already believes.
 

@@ -1,5 +1,7 @@
 # An order's geometry became convex hulls
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **How it showed** (W17). Above 400 positions, the geometry of a STAC item or a STAPI order was made of convex hulls: seven times a
 winding river's area.
 

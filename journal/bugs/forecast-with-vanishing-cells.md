@@ -1,5 +1,7 @@
 # A forecast with a vanishing step crashed planners
 
+**Mechanism.** Schedules and outages. **Harm.** Security hole, crash or hang.
+
 **How it showed** (stress 5). A forecast with a `lat_step` of -5e-324 was stored, and each job with a limit on cloud then killed a planner.
 
 **Found by.** Independent testing of crashes, hangs and overload (model-run).

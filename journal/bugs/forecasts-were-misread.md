@@ -1,5 +1,7 @@
 # Forecasts were misread, or refused for a false reason
 
+**Mechanism.** Schedules and outages. **Harm.** Wrong answer.
+
 **Found by** independent testing with public reports and files (model-run), as outside 8 and 12, and two leads.
 
 **How it showed.** Second-order packing gave uninitialised memory, a westward grid and a global one from 0.5 degrees were misplaced, and an old `.idx` hid times. Clear nights and reduced grids got wrong advice.

@@ -1,5 +1,7 @@
 # Foreign records won a recovery
 
+**Mechanism.** Backup and restore. **Harm.** Lost data.
+
 **How it showed.** One site had the folder of another cluster, which had no `id`, and all sites started at once. That cluster had recovered more lately, so its job records counted as
 the newest and replaced the real ones. If a station remembered better, the sites stopped, but accepting the loss then did the same.
 

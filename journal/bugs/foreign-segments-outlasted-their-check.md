@@ -1,5 +1,7 @@
 # Foreign segments outlasted their check
 
+**Mechanism.** Disks and job records. **Harm.** Lost data.
+
 **How it showed.** Two ways. A site's disk shared the fleet's segments and ended in one that another history had given up, as a disk from before a restore may. The site counted
 that empty segment, and answered 404 for the jobs of the real one until its scrubber came by. And another fleet's disk kept the segments that it had sealed after a loss of its own.
 The next accepted loss took their jobs for this fleet's.

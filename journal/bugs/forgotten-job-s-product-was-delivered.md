@@ -1,5 +1,7 @@
 # A new job was delivered with a forgotten job's product
 
+**Mechanism.** Backup and restore. **Harm.** Wrong answer.
+
 **How it showed** (W3). After `accept-loss` a key answered 404, and somebody ordered another continent under it. The job was delivered at once, with
 the forgotten job's picture.
 

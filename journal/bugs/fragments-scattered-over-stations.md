@@ -1,5 +1,7 @@
 # Fragments at stations were never gathered
 
+**Mechanism.** Products on the ground. **Harm.** Lost data.
+
 **Found by** a review of the code (model-run).
 
 **How it showed.** With `[ground]`, a grown output whose fragments lay at several stations counted as lost, though every byte existed. Its job failed if the window had closed.

@@ -1,5 +1,7 @@
 # A job's data was freed before its end was logged
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed.** Two stations released the last copies of an output 3.5 s before `delivered` was logged, so the check found promise 2 broken.
 The job had ended in the records by then, and nothing was lost.
 

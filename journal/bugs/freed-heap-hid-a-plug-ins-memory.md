@@ -1,5 +1,7 @@
 # Freed heap hid a plug-in's memory
 
+**Mechanism.** Imaging. **Harm.** Security hole, crash or hang.
+
 **Found by** CI, where two tests of the limit failed after others had run in the same process (K39, K79).
 
 **Cause.** A worker is forked from its node, and what it inherits is not counted. That included heap which the node had freed and the C library still held, so a plug-in could fill 800 MB unnoticed.

@@ -1,5 +1,7 @@
 # Frozen planner workers stopped admission
 
+**Mechanism.** Planning and repair. **Harm.** Security hole, crash or hang.
+
 **How it showed** (C18). While the leader's workers were stopped, no job was admitted, for 60 s a worker.
 
 **Found by.** The fault check, by its rule `majority-serves`, in the review at `3e71279`.

@@ -1,5 +1,7 @@
 # Full batteries were called empty after the sites had restarted
 
+**Mechanism.** Planning and repair. **Harm.** Wrong answer.
+
 **How it showed.** A fleet with batteries of 2,000 Wh was idle for two hours, and then its sites restarted in turn. It refused 6 of 12 small jobs for
 "too little energy left", with no time to ask again and an earliest deadline that was hours too long.
 

@@ -1,5 +1,7 @@
 # Two seconds of a full disk ended `overfly up`
 
+**Mechanism.** Disks and job records. **Harm.** Security hole, crash or hang.
+
 **How it showed (C22).** The launcher could not write for two seconds, and ended, with every node.
 
 **Found by.** The review at `3e71279`.

@@ -1,5 +1,7 @@
 # A site with a full disk kept the others from rejoining
 
+**Mechanism.** Disks and job records. **Harm.** Security hole, crash or hang.
+
 **How it showed (C11).** One site of five had no room for etcd's log. After two others had rebooted, all four healthy sites answered 503.
 
 **Found by.** The review at `3e71279`.

@@ -1,5 +1,7 @@
 # Gaps in a scene showed change
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **Found by** a trial of random scenes, while [the holes among roofs](roofs-showed-an-old-change.md) were mended.
 
 **How it showed.** Two equal scenes of small fields each had no data on 30% of their ground, as a provider's cloud mask leaves. `change` marked 4 to 38% of its pixels.

@@ -1,5 +1,7 @@
 # A waking site carried out tries that had been given up
 
+**Mechanism.** Retries and the API. **Harm.** Wrong answer.
+
 **How it showed** (W1). A client gave up on a paused site, got its answer elsewhere, and went on. When the site woke, it carried out the old
 try. That ended a later pause, revoked a new token, brought back an outage, and admitted a refused STAPI order.
 

@@ -1,5 +1,7 @@
 # Giving a node up left no trail
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing of the fleet's versions (model-run).
 
 **How it showed.** After `overfly fleet change --give-up`, the audit trail did not say who had given up the node's data.

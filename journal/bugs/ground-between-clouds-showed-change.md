@@ -1,5 +1,7 @@
 # The ground between a capture's clouds showed change
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed.** Two thirds of the later of two equal scenes of small fields lay under small clouds. `change` marked 3% of the rest as lost or gained.
 
 **Found by.** A reviewer of [an earlier fix](small-clouds-showed-as-growth.md), which had made it worse by trusting lone pixels.

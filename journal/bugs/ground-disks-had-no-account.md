@@ -1,5 +1,7 @@
 # Jobs and repairs filled the sites' disks
 
+**Mechanism.** Disks and job records. **Harm.** Security hole, crash or hang.
+
 **Found by.** Independent testing of storage (model-run), as storage 2, 3 and 4. K25 and K54 were known.
 
 **How it showed.** Admitted jobs, the inputs of steps on the ground, and repairs after short pauses each filled disks to the last byte. One site that was short of room had every job refused, with the `limit` `paused`.

@@ -1,5 +1,7 @@
 # A piece that plug-ins had grown was carried, but never stored
 
+**Mechanism.** Custody and second copies. **Harm.** Security hole, crash or hang.
+
 **How it showed.** Three plug-ins in a row grew a piece to 125 MB. With no fault, its job hung until four hours after its deadline, and then blamed eight healthy nodes.
 
 **Found by.** A tester of an earlier fix, on real processes.

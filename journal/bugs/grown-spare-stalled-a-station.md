@@ -1,5 +1,7 @@
 # A copy of a grown output stalled its receiver over and over
 
+**Mechanism.** Custody and second copies. **Harm.** Security hole, crash or hang.
+
 **How it showed.** An output that plug-ins have grown may have pieces of 255 MB if it is made on a station and read only there. A spare or a repair can still copy it.
 Where a receiver cannot store so much in time, it stalls, gives the piece up as an `overrun`, and was sent it again a quarter of a second of wall time later, for as long as
 the output was needed. In a simulation that refused such pieces, a pause of the station was enough to start that. It was not repeated on real processes.

@@ -1,5 +1,7 @@
 # Half an event ended a client's stream of changes
 
+**Mechanism.** Retries and the API. **Harm.** Other broken promise.
+
 **How it showed.** A site lost the records while a watcher caught up. `Client.changes` raised a `DecodeError`, and did not go on at another site.
 
 **Found by.** A tester of the clients' tools, on real processes.

@@ -1,5 +1,7 @@
 # A flood of TLS handshakes deposed the leader
 
+**Mechanism.** Security. **Harm.** Security hole, crash or hang.
+
 **How it showed** (K46). With 300 connections to each site that only said hello, the leader lost its term, and an analyst got 503 after up to 11 s.
 
 **Found by.** A review of the code and its documents (model-run). A flood on real processes then showed it.

@@ -1,5 +1,7 @@
 # Handshakes went to callers who were about to give up
 
+**Mechanism.** Security. **Harm.** Security hole, crash or hang.
+
 **How it showed.** 800 clients behind one address each connected every ten seconds. After an outage of 25 s they stayed shut out, and so did `/servingz`.
 
 **Cause.** An address gets 30 handshakes a second, and earns more by showing credentials. No token can be verified during an outage, so 80 calls a second built a queue. Its head had then always waited for nearly the clients' timeout, and left before its request. So the address earned nothing, and the queue stayed.

@@ -1,5 +1,7 @@
 # Pieces that a bad sector had hidden overfilled a store
 
+**Mechanism.** Custody and second copies. **Harm.** Lost data.
+
 **How it showed.** A bad sector hid a satellite's pieces, others took their room, and the sector could then be read again. The satellite held more than its store.
 
 **Found by.** The mender of [an earlier bug](bad-sector-kept-a-node-down.md), reading the code.

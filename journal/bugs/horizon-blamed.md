@@ -1,5 +1,7 @@
 # Short jobs blamed the horizon of 30 hours
 
+**Mechanism.** Planning and repair. **Harm.** Wrong answer.
+
 **How it showed** (W27). Refusals and failures of jobs with a deadline of three hours named the horizon.
 
 **Found by.** The review at `3e71279`.

@@ -1,5 +1,7 @@
 # A host took the folder of another cluster
 
+**Mechanism.** Disks and job records. **Harm.** Lost data.
+
 **How it showed.** One control site was started on the data folder of an earlier rehearsal. It was ready, answered 404 for delivered jobs, and 200 for the rehearsal's.
 Sites that were replaced after that copied its archive, until the real one was gone.
 

@@ -1,5 +1,7 @@
 # A job lost its energy or its turn to a host that had been down just before it came
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed** (the rest of B11). A host that starts cannot tell its gauges from those of a restored folder, so its satellites assume the worst of the time
 since. Ground control booked a job before it had heard so, the satellite refused the capture, and the job was late.
 

@@ -1,5 +1,7 @@
 # Hosts did not follow the roster back
 
+**Mechanism.** Changes of the fleet. **Harm.** Security hole, crash or hang.
+
 **Found by** independent testing of the operator's tools (model-run).
 
 **How it showed.** An accepted loss forgot the fleet's versions. Retired nodes were members again but stayed off, and those that had joined ran on. The same change, made again, never settled, and its new nodes rejected their contacts.

@@ -1,5 +1,7 @@
 # A site of another release served deleted products
 
+**Mechanism.** Hosts and input files. **Harm.** Wrong answer.
+
 **Found by** independent testing of the operator's tools (model-run), as operator 8. K28, K50 and K101 have the same cause.
 
 **Cause.** Two releases had one format, though the later had added removals, and nothing kept either out.

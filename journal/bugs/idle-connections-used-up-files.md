@@ -1,5 +1,7 @@
 # Idle connections used up a site's files
 
+**Mechanism.** Retries and the API. **Harm.** Security hole, crash or hang.
+
 **How it showed** (C7). Under `ulimit -n 1024`, a stranger opened 1,100 connections. The site reported its records damaged, and crashed.
 
 **Found by.** The review at `3e71279`.

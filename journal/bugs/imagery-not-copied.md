@@ -1,5 +1,7 @@
 # A fleet with its own imagery could not be run
 
+**Mechanism.** Imaging. **Harm.** Security hole, crash or hang.
+
 **How it showed** (C25). `run` and `simulate` failed for every fleet with `imagery`. Behind that, a copy of a scene whose place
 was in a `.tfw` or `.aux.xml` file showed other ground, or none.
 

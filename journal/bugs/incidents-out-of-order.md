@@ -1,5 +1,7 @@
 # An incident stayed open for good, and others lost their jobs
 
+**Mechanism.** The console and reports. **Harm.** Wrong answer.
+
 **How it showed.** By reading `estimation/incidents.py`, and then in tests. None of it touches a job, only what operators see.
 
 1. Two lost contacts of a satellite became an outage only once a later outage of it was open. That later one then never ended, and was listed a second time.

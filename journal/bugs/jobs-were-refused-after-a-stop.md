@@ -1,5 +1,7 @@
 # Jobs were refused after a stop with stale elements
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing of the fleet's versions (model-run).
 
 **How it showed.** For half an hour after a stop with other nodes, a job with a deadline of 12 hours was refused, since no satellite could be commanded.

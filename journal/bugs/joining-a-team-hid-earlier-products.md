@@ -1,5 +1,7 @@
 # Joining a team hid one's earlier products
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **Found by** independent testing of the clients and connectors (model-run).
 
 **How it showed.** A member's earlier order was listed as delivered, but its product answered 403, no search found it, and her earlier webhook answered 404.

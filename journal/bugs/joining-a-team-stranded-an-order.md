@@ -1,5 +1,7 @@
 # Joining a team stranded a standing order
 
+**Mechanism.** Orders and the catalogue. **Harm.** Other broken promise.
+
 **Found by** independent testing of the clients and connectors (model-run).
 
 **How it showed.** Whoever had joined a team was told that their earlier standing order was somebody else's.

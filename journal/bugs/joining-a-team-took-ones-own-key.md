@@ -1,5 +1,7 @@
 # After joining a team, one's own key counted as taken
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **Found by** independent testing of the clients and connectors (model-run).
 
 **How it showed.** A member sent a job again that she had submitted before she joined. It got 409 and "choose another key", so she would order it twice.

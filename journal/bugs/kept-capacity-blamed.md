@@ -1,5 +1,7 @@
 # An idle fleet blamed the capacity that it keeps
 
+**Mechanism.** Planning and repair. **Harm.** Wrong answer.
+
 **How it showed** (W25). A fleet that kept nothing refused a job for needing what is "kept for urgent jobs", and gave a time to
 come back.
 

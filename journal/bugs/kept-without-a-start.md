@@ -1,5 +1,7 @@
 # `kept` was logged without a start, and the check counted an unreadable copy
 
+**Mechanism.** The check and the tests. **Harm.** Other broken promise.
+
 **How it showed.** A part of a product that was read wrongly, and then rightly, was logged as `released` and then as `kept`. The contract has the first only before
 a deletion, and the second only after `started`. And the check ignored `set_aside`, so it could not see that an unreadable piece got no new second copy.
 

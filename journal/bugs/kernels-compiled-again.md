@@ -1,5 +1,7 @@
 # The planner compiled kernels in the middle of a run
 
+**Mechanism.** Hosts and input files. **Harm.** Security hole, crash or hang.
+
 **How it showed** (C24). After a fresh set-up, the first slow link stopped the planner for about a minute.
 
 **Found by.** The review at `3e71279`.

@@ -1,5 +1,7 @@
 # KML's data fields were read as shapes
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **Found by** independent testing of [an earlier fix](kml-ordered-the-wrong-ground.md) (model-run).
 
 **How it showed.** A file with `<farm:Location>` in `ExtendedData` was refused. If the field had a position, that place was ordered too.

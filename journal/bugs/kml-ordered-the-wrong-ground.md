@@ -1,5 +1,7 @@
 # KML ordered the wrong ground
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **Found by** independent testing with public reports and files (model-run), as outside 7 and 13.
 
 **How it showed.** Holes and folders were lost, a gap in a track led to 0,0, and rings, notes and windows-1252 were refused.

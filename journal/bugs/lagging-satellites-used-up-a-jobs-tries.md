@@ -1,5 +1,7 @@
 # Lagging satellites used up a job's tries
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **Found by.** The expected failure for hosts that are too slow, played with other lags.
 
 **How it showed.** With satellites that were busy for 118 s in every 120, a job failed an hour before its deadline, "after 8 repairs that ran a step again".

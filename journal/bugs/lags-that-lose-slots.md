@@ -1,5 +1,7 @@
 # Lags of the sites caused a storm of repairs
 
+**Mechanism.** Planning and repair. **Harm.** Security hole, crash or hang.
+
 **How it showed (C21).** With processors on the ground, [a real day](../finishing-on-the-ground.md) went from 100 repairs an hour to 800 once the
 sites began to overrun.
 

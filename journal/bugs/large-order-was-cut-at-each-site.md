@@ -1,5 +1,7 @@
 # A large order got 503 at each site in turn
 
+**Mechanism.** Orders and the catalogue. **Harm.** Other broken promise.
+
 **How it showed** (K68). A client that picked another site at each try had 13 of 52 tries of a large order taken, under faults.
 
 **Found by.** The fault check of the order desk (model-run).

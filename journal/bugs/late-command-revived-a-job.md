@@ -1,5 +1,7 @@
 # A late command revived a job that had ended
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed (B3).** In a sparse fleet a command's second copy came over three hours after the delivery. The satellite took it in, and logged
 a failure in a run without faults.
 

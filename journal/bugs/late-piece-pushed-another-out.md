@@ -1,5 +1,7 @@
 # A piece that was a little late pushed another job out of its contact
 
+**Mechanism.** Custody and second copies. **Harm.** Other broken promise.
+
 **How it showed** (B12). A bare capture was 231 s late in a run whose steps took up to 15% longer than booked, and no event named it.
 
 **Found by.** The review at `3e71279`.

@@ -1,5 +1,7 @@
 # The route of a piece that was only late was blamed
 
+**Mechanism.** Blame. **Harm.** Wrong answer.
+
 **How it showed.** `plan_broken` named only healthy nodes (K23). In four simulated hours of Kestrel with churn there were two such events, and in 120 seeds of the swarm at least nine.
 One of those named no node at all.
 

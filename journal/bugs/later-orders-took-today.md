@@ -1,5 +1,7 @@
 # Orders for later days took today's capacity
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **How it showed** (W22). With 80 orders for 37 hours ahead, a fleet that was idle today refused a job for lack of storage.
 
 **Found by.** The review at `3e71279`.

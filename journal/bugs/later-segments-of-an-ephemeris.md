@@ -1,5 +1,7 @@
 # A later manoeuvre in an ephemeris was ignored
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 Only the first usable segment of an OEM was fitted. An operator who handed in a file with a burn was told that all was well, and the
 fleet planned by the old orbit for good. If under an hour of the first segment was left, the orbit after the burn was used too early.
 

@@ -1,5 +1,7 @@
 # A job ran into a second cut that could be foreseen
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **Found by** simulated jobs of slow steps, as what was left of [the slots after a cut](../slots-after-a-cut.md). It was K51.
 
 **How it showed.** A job of three steps, each four times as slow as declared, failed on an idle fleet (P0.4). Its last step was cut short 12 s before its end.

@@ -1,5 +1,7 @@
 # The leader before the last was not named
 
+**Mechanism.** Blame. **Harm.** Other broken promise.
+
 **How it showed.** Some links of the leader were cut, and another site took over. A job was still waiting for admission when that one was cut off too, after the job's deadline. The third leader
 admitted it, and its `admission_held_up` named only the second. So no event named the fault that had made the job late.
 

@@ -1,5 +1,7 @@
 # What had been learned was applied to a corrected figure
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed.** By reading `leader/learning.py`, and then in a test. Steps ran at 8 MB/s where the fleet file said 12. With the file corrected to 8,
 as `overfly cluster update` allows, the next leader booked them at 5.3 MB/s, and showed that as observed. It would refuse jobs that fit, until some
 hundreds of measurements had outweighed the old ones.

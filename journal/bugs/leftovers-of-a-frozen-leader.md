@@ -1,5 +1,7 @@
 # Leftovers of a frozen leader
 
+**Mechanism.** Leaders and shards. **Harm.** Other broken promise.
+
 **The problem.** Swarm seed 55702060 ended with "oregon still has admissions". Oregon's shard had none. The open submission was in
 the shard of Svalbard, which had led before and was paused for good while it decided that job.
 

@@ -1,5 +1,7 @@
 # Link time was taken and not used
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **Found by** a review of [the fix that let spares take link time](bookings-crowded-out-a-lost-copy.md) (model-run).
 
 **How it showed.** In one run, 410 of 1,137 `link_taken` events were followed by no stored spare. `overfly check` accepted them all.

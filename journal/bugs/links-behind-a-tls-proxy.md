@@ -1,5 +1,7 @@
 # Links were plain HTTP behind a proxy that ends TLS
 
+**Mechanism.** Retries and the API. **Harm.** Other broken promise.
+
 **Found by** independent testing of the clients (model-run). Behind nginx, links to products and the catalogue's next pages began with `http://`, and failed.
 
 **Cause.** A site made links from the scheme of its own connection.

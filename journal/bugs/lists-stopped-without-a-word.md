@@ -1,5 +1,7 @@
 # Lists stopped at their limit without a word
 
+**Mechanism.** Retries and the API. **Harm.** Wrong answer.
+
 **Found by** independent testing of the clients and connectors (model-run).
 
 **How it showed.** `overfly search` gave 20 of 34 products. `orders list` and `trail` did the like.

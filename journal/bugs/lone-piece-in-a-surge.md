@@ -1,5 +1,7 @@
 # A piece had one holder for nearly three hours in a surge
 
+**Mechanism.** Custody and second copies. **Harm.** Other broken promise.
+
 **How it showed.** In a tight fleet with faults, noise and a surge, a piece lost its copy on s-002 at 4,800 s, and had only s-007 until 15,118 s.
 
 **Found by.** The swarm, seed 4921893.

@@ -1,5 +1,7 @@
 # Looks that outgrew the records
 
+**Mechanism.** Imaging. **Harm.** Security hole, crash or hang.
+
 **How it showed (C5).** A job of 24 tiles with long names and outlines was cloudy again and again. Its entry grew past etcd's 10 MiB, the write
 failed, and each leader resigned in turn.
 

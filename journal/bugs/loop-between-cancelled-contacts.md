@@ -1,5 +1,7 @@
 # A control bundle went in a circle between two cancelled contacts
 
+**Mechanism.** Planning and repair. **Harm.** Security hole, crash or hang.
+
 **How it showed.** Two relays sent a report back and forth every four seconds. The network repeated some messages, so its copies multiplied, and a seed that
 now takes 12 s had not ended after five minutes.
 

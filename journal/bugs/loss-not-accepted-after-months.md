@@ -1,5 +1,7 @@
 # A loss could not be accepted in a fleet with a long history
 
+**Mechanism.** Backup and restore. **Harm.** Security hole, crash or hang.
+
 **How it showed (C30).** With 650,000 products at one site, `accept-loss` never took effect.
 
 **Found by.** The review at `3e71279`.

@@ -1,5 +1,7 @@
 # A revocation whose answer was lost was reported as failed
 
+**Mechanism.** Security. **Harm.** Wrong answer.
+
 **How it showed** (W9). `Client.revoke_token` raised `NotFound`, though the token had been revoked. `remove_outage` did the same.
 
 **Found by.** The review at `3e71279`.

@@ -1,5 +1,7 @@
 # A lost archive stopped admission for good
 
+**Mechanism.** Disks and job records. **Harm.** Security hole, crash or hang.
+
 **How it showed** (C31). No site had a segment of the archive. New jobs got 503, and `overfly accept-loss` said that nothing was lost.
 
 **Found by.** The review at `3e71279`.

@@ -1,5 +1,7 @@
 # Jobs that were booked just after a host was replaced were hours late
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed.** In a cluster with weak arrays, the satellites' host was started on an empty folder. Of 8 jobs that were admitted just afterwards, 6 got `battery_low` and were late.
 
 **Found by.** A tester of an earlier fix, on real processes.

@@ -1,5 +1,7 @@
 # Lost messages kept a product single
 
+**Mechanism.** Products on the ground. **Harm.** Other broken promise.
+
 **Found by.** The swarm, in seed 57052127, which loses a fifth of all messages.
 
 **How it showed.** A site came back with an empty disk, and a product had one copy for 55 minutes.

@@ -1,5 +1,7 @@
 # Lost messages were no fault
 
+**Mechanism.** Blame. **Harm.** Wrong answer.
+
 **How it showed.** A job whose commands were lost was late, and its `plan_broken` named no node that had had a fault (K61).
 
 **Found by.** The project's own documents.

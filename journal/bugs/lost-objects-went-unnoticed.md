@@ -1,5 +1,7 @@
 # Nothing noticed that the object store had lost a product
 
+**Mechanism.** The object store and expiry. **Harm.** Lost data.
+
 **How it showed.** With an emptied bucket the sites raised no `product_lost` (K2, K103). The check of a record also took any `uploaded` event as leave to release every copy (K93).
 
 **Found by.** A review of the code (model-run).

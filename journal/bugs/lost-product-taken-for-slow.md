@@ -1,5 +1,7 @@
 # A lost product was taken for a slow one until after the deadline
 
+**Mechanism.** Products on the ground. **Harm.** Other broken promise.
+
 **How it showed** (B14). In seed 56230023 a satellite rebooted through the pass that was to bring a product down. The job was first named 72 s after its deadline.
 
 **Found by.** The swarm, seed 56230023, in the review at `3e71279`.

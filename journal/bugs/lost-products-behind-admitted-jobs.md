@@ -1,5 +1,7 @@
 # Lost products waited behind admitted jobs
 
+**Mechanism.** Products on the ground. **Harm.** Lost data.
+
 **How it showed.** In the [flood with shared tiles](../shared-tiles.md), 277 products had one copy for up to 3.7 hours after Singapore was lost.
 
 **Cause.** Copies got only idle time, and the share for repairs was kept only from [jobs that came later](a-repair-stopped-admission.md). Urgent readers and

@@ -1,5 +1,7 @@
 # Lost products waited behind new jobs
 
+**Mechanism.** Products on the ground. **Harm.** Lost data.
+
 **How it showed (L9).** With `[ground]`, 62 of an erased site's 68 products were still on one disk after six hours.
 
 **Found by.** The review at `3e71279`.

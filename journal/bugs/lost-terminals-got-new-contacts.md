@@ -1,5 +1,7 @@
 # Lost terminals got new contacts
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing of the fleet's versions (model-run).
 
 **How it showed.** Twelve satellites lost their terminals, a station was announced for the next day, and new orbits came. Then 16 pieces crossed links of those satellites.

@@ -1,5 +1,7 @@
 # A low battery's cause was left out, or told wrongly
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed.** A step that was cut short by a satellite that was unsure of its charge had a `battery_low` with an empty `detail`.
 And a host's first start after the epoch was told as a restart or a lost gauge.
 

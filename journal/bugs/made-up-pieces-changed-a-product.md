@@ -1,5 +1,7 @@
 # Made-up pieces changed a product that was delivered before
 
+**Mechanism.** Security. **Harm.** Lost data.
+
 **How it showed.** A plain station that had been taken over sent one piece in the name of a large product. Each site that did not hold the product answered with
 those bytes from then on. And a large product that it made up with no bytes at all crashed every site that was asked for it.
 

@@ -1,5 +1,7 @@
 # Many fields were merged, or outgrew their job
 
+**Mechanism.** Orders and the catalogue. **Harm.** Security hole, crash or hang.
+
 **Found by** independent testing of the clients and connectors (model-run).
 
 **How it showed.** In a product of 529 fields, half of the pixels with data lay over 300 m outside them. A standing `change` of 441 fields failed in every period after two edits of its resolution, and `change --since` a mosaic of 729 fields was refused.

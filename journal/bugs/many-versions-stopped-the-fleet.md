@@ -1,5 +1,7 @@
 # Many versions stopped the fleet
 
+**Mechanism.** Changes of the fleet. **Harm.** Security hole, crash or hang.
+
 **Found by** independent testing of changes to a running fleet (model-run), as orbit 1.
 
 **How it showed.** About 200 updates in ten days, or one OEM of 240 segments, ended the nodes with `RecursionError`, at every later start too.

@@ -1,5 +1,7 @@
 # A plug-in's mask and an infinite `--from` were dropped without a word
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed.** Pixels that a plug-in had masked in a NumPy masked array became data. `overfly outage remove NODE --from inf` called off all of that node's outages.
 
 **Found by.** A tester of the clients' tools, reading the code.

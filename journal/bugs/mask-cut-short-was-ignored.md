@@ -1,5 +1,7 @@
 # A mask that was cut short was ignored
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed.** A scene had an empty `.msk`, or ended within its inner mask's directory. The fleet started, and delivered the masked half as ground.
 
 **Found by.** A tester of an earlier fix, on real processes.

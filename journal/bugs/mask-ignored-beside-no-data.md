@@ -1,5 +1,7 @@
 # A scene's mask was ignored beside a pixel without data
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed.** A scene had its west half masked, and 25 black pixels. Of the masked half, 99% was delivered as ground.
 
 **Found by.** A tester of an earlier fix, on real processes.

@@ -1,5 +1,7 @@
 # A mosaic with measured infrared passed for partly green
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed.** A new mosaic of one four-band scene served as a scene. It had a lake whose green and near infrared were equal, and `change` failed with the false reason
 that the mosaic was made of scenes with and without near infrared. Ordering the mosaic again could not help.
 

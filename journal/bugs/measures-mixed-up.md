@@ -1,5 +1,7 @@
 # Built-in steps ignored what a fourth band measures
 
+**Mechanism.** The console and reports. **Harm.** Wrong answer.
+
 **How it showed.** A mosaic of two rasters with different scales gave one of them wrong values. One of a change map and a picture passed either off as the other.
 `change` of an index reported a change on ground that had none, and `cloud_mask` took colours for cloud.
 

@@ -1,5 +1,7 @@
 # One dishonest member could use up another's memory, disk or time
 
+**Mechanism.** Security. **Harm.** Security hole, crash or hang.
+
 **How it showed.** In a test, a station announced a message of 4 GB, and a site began to gather it. Made-up pieces that were said to take no room could fill a disk, and a few bytes
 of a header could make a step ask for an image of any size. Floods of small messages could keep the leader's loop and the records busy.
 

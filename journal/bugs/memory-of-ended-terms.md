@@ -1,5 +1,7 @@
 # A site kept the memory of every term that it had led
 
+**Mechanism.** Leaders and shards. **Harm.** Security hole, crash or hang.
+
 **How it showed.** A site grew by 2.5 MB for each term that it won.
 
 **Found by.** The review at `3e71279`.

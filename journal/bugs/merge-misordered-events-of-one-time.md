@@ -1,5 +1,7 @@
 # A merge misordered events of one time
 
+**Mechanism.** The check and the tests. **Harm.** Other broken promise.
+
 **How it showed.** When `merge` put back the lines of a log that had been set aside, they came before every other line of the same time, also those that were written first.
 
 **Found by.** Reading the fix of [passing read errors](passing-errors-emptied-event-logs.md), and then a test.

@@ -1,5 +1,7 @@
 # A restore counted the sites of the wrong fleet
 
+**Mechanism.** Disks and job records. **Harm.** Security hole, crash or hang.
+
 **Found by** independent testing of [the fix for restores](restore-undid-the-desk.md) (model-run). Two lagging disks of five were restored into a fleet with three sites. A cancelled standing order was active again, and a forbidden origin was called.
 
 **Cause.** Permissions are kept only from most sites' records, and the sites were counted in the new fleet file.

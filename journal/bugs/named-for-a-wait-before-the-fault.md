@@ -1,5 +1,7 @@
 # A job was named for a wait from before the fault
 
+**Mechanism.** Blame. **Harm.** Other broken promise.
+
 **How it showed.** A site that did not lead was restarted. A job that was submitted three minutes later, and admitted at its first try, was named by `admission_held_up`
 as if its client had waited for 40 minutes.
 

@@ -1,5 +1,7 @@
 # A few NaN pixels emptied much of a product
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **Found by** independent testing with public reports and files (model-run), as outside 2.
 
 **How it showed.** With 0.1% of a scene masked, 58% of a mosaic had no data.

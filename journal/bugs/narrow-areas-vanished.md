@@ -1,5 +1,7 @@
 # An area narrower than a pixel vanished
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **How it showed** (W13). A product of a road 100 m wide kept 21% of the pixels that the road touches.
 
 **Found by.** The review at `3e71279`.

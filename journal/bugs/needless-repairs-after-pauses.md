@@ -1,5 +1,7 @@
 # Pauses of the sites caused needless repairs
 
+**Mechanism.** Planning and repair. **Harm.** Security hole, crash or hang.
+
 **How it showed.** With every site paused for 25 s of each 30, six jobs had 26 repairs. The test had once allowed none, and then any number.
 None cannot be had: a pause breaks a pass, and pieces in orbit then need another. A repair may also come before its job has lost anything, if its
 plan needs a pass over a station that is missing them. But some repairs had neither cause.

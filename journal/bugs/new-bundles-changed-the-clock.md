@@ -1,5 +1,7 @@
 # Bundles that were made anew changed a cluster's clock
 
+**Mechanism.** Clocks. **Harm.** Lost data.
+
 **How it showed.** The bundles of a cluster made with `--start-in` were lost. The operator made new ones and gave them the old `id`, as the hosts' refusal said. Mission time then stood still for as long
 as the cluster had run before, and `overfly cluster update` refused the old `starts`.
 

@@ -1,5 +1,7 @@
 # A new leader booked energy that an ended job had spent
 
+**Mechanism.** Leaders and shards. **Harm.** Other broken promise.
+
 **How it showed** (B10). A job drained a battery and was delivered, and the leader rebooted. The next took the battery to be full, and
 admitted a job that its satellite could not run in time.
 

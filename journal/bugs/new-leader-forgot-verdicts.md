@@ -1,5 +1,7 @@
 # A new leader forgot what satellites had found
 
+**Mechanism.** Leaders and shards. **Harm.** Other broken promise.
+
 **How it showed.** Leaders changed every ten seconds of wall time. Two jobs had only cloudy looks, and their windows closed. Each new leader
 booked the downlink of a product that was never made, and the jobs failed as "still not delivered 4 hours after its deadline; set back by" a sound satellite.
 Likewise, a step that could not read its scene was tried 13 times where the limit is 8.

@@ -1,5 +1,7 @@
 # A new leader gave up on a sound station at once
 
+**Mechanism.** Leaders and shards. **Harm.** Other broken promise.
+
 **How it showed.** A new leader that heard of an overdue product at a plain station took that station for stranded, or unable to read, straight away. That cost a needless repair.
 
 **Found by.** A tester of [an earlier fix](product-stranded-at-its-station.md), reading the code. The simulator showed it.

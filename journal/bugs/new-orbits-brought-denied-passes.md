@@ -1,5 +1,7 @@
 # A station took denied passes that new orbits had added
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing of stops and stations (model-run).
 
 **How it showed.** After an update of 60 degrees, a station whose passes were all denied lost its disk shortly before one. It took that pass, though a leader was up.

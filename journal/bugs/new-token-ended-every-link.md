@@ -1,5 +1,7 @@
 # A new first token ended every link
 
+**Mechanism.** Security. **Harm.** Other broken promise.
+
 **Found by** independent testing of the operator's tools and of the order desk (model-run).
 
 **How it showed.** After `overfly up --new-token`, an analyst's link answered 404, though it had not expired and her token still worked.

@@ -1,5 +1,7 @@
 # A new first token voided a cluster's saved pieces
 
+**Mechanism.** Security. **Harm.** Lost data.
+
 **Found by** independent testing of the operator's tools (model-run).
 
 **How it showed.** A cluster's first token was replaced while jobs were under way. The hosts started, and deleted those jobs' saved pieces as corrupt.

@@ -1,5 +1,7 @@
 # A large product was never copied over a slow network
 
+**Mechanism.** Custody and second copies. **Harm.** Lost data.
+
 **How it showed (L10).** At 200 Mbps, a product in parts of 50 MB never got its second copy.
 
 **Found by.** The review at `3e71279`.

@@ -1,5 +1,7 @@
 # No new capture for a stranded product
 
+**Mechanism.** Products on the ground. **Harm.** Other broken promise.
+
 **How it showed (B16).** A satellite without crosslinks restarted, missed its pass, and had no other for hours. Its job failed, although the same
 order, placed afterwards, was delivered before that job's deadline.
 

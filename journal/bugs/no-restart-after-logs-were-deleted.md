@@ -1,5 +1,7 @@
 # No node started again once the logs had been deleted
 
+**Mechanism.** Disks and job records. **Harm.** Lost data.
+
 **How it showed.** After `logs/`, `meters/` or `disks/clock` was deleted under a running host, a node that died stayed down until the launcher was restarted.
 
 **Found by.** A tester of faults on real processes.

@@ -1,5 +1,7 @@
 # A cluster whose bundles were lost could not be restored
 
+**Mechanism.** Backup and restore. **Harm.** Lost data.
+
 **How it showed.** The guide says to run `cluster init` again. With `--start-in`, the new cluster's mission time was then before the backup's, so the restore said to edit `starts`.
 After that edit it said to run `cluster update`, which said to undo the edit.
 

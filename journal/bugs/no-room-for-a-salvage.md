@@ -1,5 +1,7 @@
 # No room was kept for a salvage
 
+**Mechanism.** Disks and job records. **Harm.** Lost data.
+
 **Found by.** A reading of the code during independent testing of storage (model-run).
 
 **How it showed.** It was only inferred: one bad sector could keep a site down whose disk was under half full.

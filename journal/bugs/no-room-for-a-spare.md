@@ -1,5 +1,7 @@
 # No neighbour had room for a spare
 
+**Mechanism.** Custody and second copies. **Harm.** Other broken promise.
+
 **How it showed.** An overloaded fleet with passes of 40 Mbps lost about half of its satellites for four hours. Two outputs then had one holder for
 3 h 7 min and 3 h 9 min, where the check allows three hours. Both got their second copies in the end.
 

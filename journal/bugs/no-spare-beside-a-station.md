@@ -1,5 +1,7 @@
 # No spare was made if one of the two holders was a station
 
+**Mechanism.** Custody and second copies. **Harm.** Lost data.
+
 **How it showed (L8).** With `[ground]` and no leader, a capture on a satellite and a station lost one of them, and was alone for five hours.
 
 **Found by.** The review at `3e71279`.

@@ -1,5 +1,7 @@
 # The swarm waived all of promise 5 in seeds with noise
 
+**Mechanism.** The check and the tests. **Harm.** Other broken promise.
+
 **How it showed** (B15). In seeds with noise, a job could be late or fail with no event at all, and the seed passed. One run in 616 had such a job.
 
 **Found by.** The review at `3e71279`, in the swarm's seeds with noise.

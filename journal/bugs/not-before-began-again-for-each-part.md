@@ -1,5 +1,7 @@
 # An order's `--not-before` began again for each part that had waited
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **Found by.** Independent testing of the clients (model-run), at `36f8c558`.
 
 **How it showed.** A part that had waited for a quota failed because its window was "over", with 110 minutes left. With `--now`, it was given up at its start, and not at its deadline (P16.6, P5.7).

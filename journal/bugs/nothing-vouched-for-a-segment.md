@@ -1,5 +1,7 @@
 # Nothing vouched for a segment of the archive
 
+**Mechanism.** Disks and job records. **Harm.** Lost data.
+
 **How it showed.** [A cluster's id](host-took-another-clusters-folder.md) did not help if both clusters were older than ids, if `status.json` and its spare were gone, or if one
 node's folder was copied in. That site still answered from the other cluster's archive, and the rest copied it.
 

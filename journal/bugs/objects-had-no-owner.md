@@ -1,5 +1,7 @@
 # A restored copy deleted the live fleet's products
 
+**Mechanism.** The object store and expiry. **Harm.** Lost data.
+
 **How it showed.** A rehearsed restore used the live fleet's prefix in the object store. When it deleted or expired a product, the live fleet's only copy went (K1). Two fleets with the same job under one prefix did the same (K7).
 
 **Found by.** A review of the code (model-run).

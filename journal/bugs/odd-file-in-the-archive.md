@@ -1,5 +1,7 @@
 # An oddly named file in the archive of logs ended the launcher
 
+**Mechanism.** Disks and job records. **Harm.** Lost data.
+
 **How it showed.** A copy of a rotated log, left beside it as `NAME@TIME-copy.gz`, ended `overfly up` with a traceback within a minute, and at each later start.
 
 **Found by.** A tester of the operator's tools, on real processes.

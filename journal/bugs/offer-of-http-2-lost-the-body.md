@@ -1,5 +1,7 @@
 # A request that offered HTTP/2 lost its body
 
+**Mechanism.** Retries and the API. **Harm.** Wrong answer.
+
 **How it showed.** A valid job from Java's standard client, or from `curl --http2`, got 422.
 
 **Found by.** A tester of the clients' tools.

@@ -1,5 +1,7 @@
 # An archive from before an accepted loss hid later jobs
 
+**Mechanism.** Disks and job records. **Harm.** Wrong answer.
+
 **How it showed** (W4). After `accept-loss` a job was archived as segment 1. A site then got its old disk back, with another segment 1, and answered 404 for the job.
 
 **Found by.** The review at `3e71279`.

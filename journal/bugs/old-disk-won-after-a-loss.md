@@ -1,5 +1,7 @@
 # An old disk won the recovery after an accepted loss
 
+**Mechanism.** Backup and restore. **Harm.** Lost data.
+
 **How it showed** (L14). All sites lost their disks, the loss was accepted, and a job was acknowledged. Then the fleet started with one old
 disk put back. Every site took its records, and the job answered 404.
 

@@ -1,5 +1,7 @@
 # Sites on old disks forgot jobs, and raised no alarm
 
+**Mechanism.** Disks and job records. **Harm.** Lost data.
+
 **How it showed** (L15). A job was acknowledged, and all three sites were then started on their disks from before it. They served at once,
 and the job answered 404. Past the limits the contract wants 503 until an operator accepts the loss.
 

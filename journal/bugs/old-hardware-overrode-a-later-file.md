@@ -1,5 +1,7 @@
 # Old hardware overrode a later fleet file
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing of the operator's tools (model-run), as operator 2.
 
 **How it showed.** After a stop, jobs were booked on satellites that the new file had left without a camera.

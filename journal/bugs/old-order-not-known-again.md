@@ -1,5 +1,7 @@
 # The repeat of an old order was answered 409
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **How it showed.** A STAPI order that version 0.1.0 had admitted was sent again after a restore or an upgrade, and its key was "taken by a different job".
 
 **Found by.** A tester of the operator's tools, on real processes.

@@ -1,5 +1,7 @@
 # A data folder with outputs of an earlier form was accepted
 
+**Mechanism.** Custody and second copies. **Harm.** Security hole, crash or hang.
+
 **How it showed (C28).** `overfly up` accepted a folder that version 0.1.0 had left with a job under way, and each satellite
 that read one of its tiles crashed.
 

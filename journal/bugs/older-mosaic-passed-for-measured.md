@@ -1,5 +1,7 @@
 # An older mosaic without infrared passed for measured
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed.** An earlier version's mosaic of an RGB scene served as a scene. `change` reported a loss of 0.30 in NDVI over unchanged ground.
 
 **Found by.** A tester of an earlier fix, on real processes.

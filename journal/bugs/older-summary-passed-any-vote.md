@@ -1,5 +1,7 @@
 # An older summary passed any vote
 
+**Mechanism.** Disks and job records. **Harm.** Lost data.
+
 **How it showed.** One site had the folder of another fleet, last written by an earlier version, when a loss was accepted. All sites then answered for that fleet's later jobs,
 and a real archived job lost its record and its owner.
 

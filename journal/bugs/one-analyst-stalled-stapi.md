@@ -1,5 +1,7 @@
 # One analyst stalled STAPI
 
+**Mechanism.** Orders and the catalogue. **Harm.** Security hole, crash or hang.
+
 **How it showed.** An analyst kept eight orders with intricate areas at a site, which is within their limits. Another's read of one order took 35 s, and a list of five got no answer in 90 s.
 
 **Found by.** A tester of the clients, on real processes.

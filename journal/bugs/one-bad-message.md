@@ -1,5 +1,7 @@
 # One bad message from a member did lasting harm
 
+**Mechanism.** Security. **Harm.** Security hole, crash or hang.
+
 **How it showed** (C9). A piece with an empty lineage crashed every site again and again. Unreadable bytes, or an unknown neighbour, crashed one. A negative
 rate or a NaN stopped admission for good. Any satellite could fail another's step. Changed bundles crashed `rows_for` and `encoding.decode`.
 

@@ -1,5 +1,7 @@
 # A job was acknowledged on one disk
 
+**Mechanism.** Leaders and shards. **Harm.** Lost data.
+
 **How it showed (L13).** A fleet file with one control site was accepted. Its jobs were acknowledged once that site had them, and
 vanished with its disk. While that site was cut off, no lost product was copied again either, since only it could read the records
 (seed 42400627).

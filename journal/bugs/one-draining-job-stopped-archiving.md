@@ -1,5 +1,7 @@
 # One cancelled job stopped all archiving
 
+**Mechanism.** Disks and job records. **Harm.** Security hole, crash or hang.
+
 **Found by** independent testing of the core (model-run).
 
 **How it showed.** A job for ten days on was cancelled while all passes were denied. No later job was archived, so expired products stayed on the disks.

@@ -1,5 +1,7 @@
 # Only one end heard in time of a cancelled crosslink
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **Found by.** The swarm, seed 53302147.
 
 **How it showed.** A satellite logged a `missed_contact` in a run without faults. Word that the crosslink was cancelled reached it five minutes after the start.

@@ -1,5 +1,7 @@
 # One fault excused every setback, and a list of nodes excused a job
 
+**Mechanism.** The check and the tests. **Harm.** Wrong answer.
+
 **Found by** a review of the code (model-run). The list is K96.
 
 **How it showed.** After any fault, `overfly check` let a failure name any punctual job. And an event about the whole fleet excused a late job.

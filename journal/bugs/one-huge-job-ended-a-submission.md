@@ -1,5 +1,7 @@
 # One huge job ended the submission of all later ones
 
+**Mechanism.** Retries and the API. **Harm.** Other broken promise.
+
 **Found by.** Independent testing of the clients (model-run), at `0096d7f5`.
 
 **How it showed.** With one job of 17 MiB in a file, `overfly submit` raised an error, and never sent the jobs after it.

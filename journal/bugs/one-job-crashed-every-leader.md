@@ -1,5 +1,7 @@
 # One job crashed every leader
 
+**Mechanism.** Leaders and shards. **Harm.** Security hole, crash or hang.
+
 **How it showed (C2).** A valid chain of 500 steps lost its satellite. The leader's review of it raised a `RecursionError`, and so did each next leader's.
 
 **Found by.** The review at `3e71279`.

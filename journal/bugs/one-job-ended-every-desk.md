@@ -1,5 +1,7 @@
 # One job ended every order desk
 
+**Mechanism.** Orders and the catalogue. **Harm.** Security hole, crash or hang.
+
 **How it showed.** K29: once a job whose outline had a ring of one point was delivered, each desk died, and again at every start.
 
 **Found by.** A review of the code (model-run).

@@ -1,5 +1,7 @@
 # Bug: one old folder undid a restore
 
+**Mechanism.** Backup and restore. **Harm.** Lost data.
+
 **How it showed.** At one site the restored folder was copied into the old one, or the old one was used without its `status.json`. All sites became ready on the records from
 before the restore, with no alarm, and a token that the restore had dropped worked again.
 

@@ -1,5 +1,7 @@
 # Each lost message held up all repairs
 
+**Mechanism.** Products on the ground. **Harm.** Lost data.
+
 **How it showed (L11).** In a seed with lost messages, a product with one copy had a single try in 84 minutes.
 
 **Found by.** The swarm, seed 23104355, in the review at `3e71279`.

@@ -1,5 +1,7 @@
 # One site without the records stopped expiry and archiving
 
+**Mechanism.** The object store and expiry. **Harm.** Other broken promise.
+
 **Found by.** Independent testing of the core (model-run).
 
 **How it showed.** With Raft's port blocked at one site, nothing expired anywhere.

@@ -1,5 +1,7 @@
 # One wrong read deleted a piece
 
+**Mechanism.** Custody and second copies. **Harm.** Lost data.
+
 **How it showed.** A read that gave wrong bytes once cost a good copy. A host whose reads go wrong now and then could so lose every copy of a capture.
 
 **Found by.** A tester of faults on real processes, reading the code.

@@ -1,5 +1,7 @@
 # An open console went on sending its token to whoever took the port
 
+**Mechanism.** Security. **Harm.** Security hole, crash or hang.
+
 **How it showed** (K43). Without `--tls`, a console tab or a client with only a URL sent its token with every call, also after `overfly up` had ended.
 A page from the stranger could read it from the tab too.
 

@@ -1,5 +1,7 @@
 # An order was delivered though its job was forgotten
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **Found by** reading the fix for [a restored order](order-delivered-without-a-product.md).
 
 **How it showed.** After an accepted loss of a segment of the archive, an order said `delivered` while its job answered 404. An order whose job had been

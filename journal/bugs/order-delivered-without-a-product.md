@@ -1,5 +1,7 @@
 # A restored order was delivered though its job had failed
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **Found by** independent testing of backups (model-run).
 
 **How it showed.** A fleet was restored with three of five sites' disks. Orders whose products were on the other two said `delivered`, while their jobs were `failed`.

@@ -1,5 +1,7 @@
 # Ordinary elements and contact plans were refused
 
+**Mechanism.** Hosts and input files. **Harm.** Other broken promise.
+
 **Found by** independent testing with public files (model-run).
 
 **How it showed.** TLEs within JSON, a blank drag term, a leap second, a pass of no length and ION commands that add no contact were errors.

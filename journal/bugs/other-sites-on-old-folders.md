@@ -1,5 +1,7 @@
 # Other control sites started on old folders
 
+**Mechanism.** Disks and job records. **Harm.** Security hole, crash or hang.
+
 **How it showed.** `cluster update` took other control sites for an earlier version's bundle, if its hosts' copies of the fleet file were edited too, or moved away.
 Nothing kept hosts from their old folders after a new `cluster init` either. With two of five sites struck out by such an update, 6 of 30 delivered products were reported lost, on real processes.
 

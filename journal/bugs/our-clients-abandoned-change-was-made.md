@@ -1,5 +1,7 @@
 # An abandoned change was made behind a proxy
 
+**Mechanism.** Retries and the API. **Harm.** Wrong answer.
+
 **Found by** a review of the client (model-run), as the first lead on the core. K13 and K14 are the same fault for other clients.
 
 **How it showed.** Overfly's client gave up making a token. A proxy passed the request on afterwards, and the token was made.

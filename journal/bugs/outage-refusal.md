@@ -1,5 +1,7 @@
 # A refusal for planned outages did not name them
 
+**Mechanism.** Schedules and outages. **Harm.** Wrong answer.
+
 **How it showed** (W26). With an outage planned at each station, a job was told that no satellite could be commanded to image it.
 
 **Found by.** The review at `3e71279`.

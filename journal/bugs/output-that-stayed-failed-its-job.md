@@ -1,5 +1,7 @@
 # An output that had nowhere to go failed its job for being too large to travel
 
+**Mechanism.** Custody and second copies. **Harm.** Security hole, crash or hang.
+
 **How it showed.** Three plug-ins in a row each returned 3.9 times their declared size, within a `size_limit` of 4, and a fourth shrank the result on the same satellite.
 With `byte_scale` 70 the job failed at the third, with no fault. An earlier version delivered it.
 

@@ -1,5 +1,7 @@
 # An overrun was logged with nothing measured
 
+**Mechanism.** Blame. **Harm.** Wrong answer.
+
 **How it showed.** A planted mistake in pacing made a simulated host, which is never behind, log an `overrun` (K22). So did a pause during the write of a piece.
 
 **Found by.** A review of the code (model-run).

@@ -1,5 +1,7 @@
 # Parts with one box were taken for the same ground
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **Found by** independent testing of `change` (model-run).
 
 **How it showed.** A standing `change` marked a felling twice after a corner of its area was cut out and put back.

@@ -1,5 +1,7 @@
 # A repair withdrew a pass that its satellite still pointed for
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed** (B4). After an outage was announced, a satellite missed a booked pass in a run without faults.
 
 **Found by.** The review at `3e71279`.

@@ -1,5 +1,7 @@
 # Read errors that passed emptied the event logs
 
+**Mechanism.** Disks and job records. **Harm.** Lost data.
+
 **How it showed.** The sites restarted during 12 s of read errors under `events/`. A later `restore --events` forgot a delivered job, and gave its key to another.
 A restore from a log with a bad sector also ended with a bare `[Errno 5]`.
 

@@ -1,5 +1,7 @@
 # Denials that were over counted against the limit
 
+**Mechanism.** Schedules and outages. **Harm.** Other broken promise.
+
 **Found by** independent testing of the operator's tools (model-run).
 
 **How it showed.** A new denial was refused because 1,000 stood, while none was listed.

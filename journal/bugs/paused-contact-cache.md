@@ -1,5 +1,7 @@
 # A node that was paused while it cached contacts hung its host
 
+**Mechanism.** Planning and repair. **Harm.** Security hole, crash or hang.
+
 **How it showed (C17).** A site was paused while it wrote a table of the host's contact cache. Every node that needed the same table
 waited for as long as the pause lasted.
 

@@ -1,5 +1,7 @@
 # A site gave up good pieces for a copy that it could not read
 
+**Mechanism.** Products on the ground. **Harm.** Lost data.
+
 **How it showed.** One of a product's two sites could read its loose pieces, but no product. It confirmed the pieces, and the job was delivered.
 It then wrote them as one blob and deleted them, which left the product one readable copy.
 

@@ -1,5 +1,7 @@
 # A product's platform lost its title in a restore
 
+**Mechanism.** Backup and restore. **Harm.** Wrong answer.
+
 **Found by** independent testing of backups (model-run).
 
 **How it showed.** After a restore with the latest fleet file, the STAC `platform` of a retired satellite's product changed from `SAT-206` to `206`.

@@ -1,5 +1,7 @@
 # A plug-in could not fill the grid that it was given
 
+**Mechanism.** Imaging. **Harm.** Other broken promise.
+
 **How it showed** (B25). A plug-in that filled `context.grid_over(area, bytes_per_pixel=8)` failed its job for returning too much.
 
 **Found by.** The review at `3e71279`.

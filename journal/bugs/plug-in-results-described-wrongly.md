@@ -1,5 +1,7 @@
 # Some results of plug-ins were delivered, and then described wrongly
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed.** Detections with an empty part, or with heights at only some positions, had no quick look, so `overfly download` failed. A `nodata` of minus infinity was `nan` in the STAC item. A band named `a<b & "c"` was read back as `a<b `.
 
 **Found by.** A tester of the clients' tools, on real processes.

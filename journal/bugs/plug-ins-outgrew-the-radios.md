@@ -1,5 +1,7 @@
 # A chain of plug-ins, each within its `size_limit`, made an output that no other node took
 
+**Mechanism.** Imaging. **Harm.** Security hole, crash or hang.
+
 **How it showed.** Two plug-ins in a row each returned 3.9 times their declared size. No radio took the piece of 89 MB, so the job hung, contacts were dropped, and healthy peers were blamed.
 With more and smaller pieces the output travelled, and the job failed at the step that read it, with a reason about that step's figures.
 

@@ -1,5 +1,7 @@
 # Plug-ins that each kept to their limits could fail a job
 
+**Mechanism.** Imaging. **Harm.** Other broken promise.
+
 **Found by.** A review of the documents (model-run), as K65.
 
 **How it showed.** Each plug-in may return `size_limit` times what it declares. In a row that multiplies, and a later step failed because its inputs were more than its node would read.

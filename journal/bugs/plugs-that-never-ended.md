@@ -1,5 +1,7 @@
 # Every node carried 200,000 needless plugs
 
+**Mechanism.** Hosts and input files. **Harm.** Other broken promise.
+
 **Found by.** Running the tests of real processes again and again on a busy host.
 
 **How it showed.** `tests/cluster/test_full_size.py` failed once, with a site at 240.3 MB where 240 are allowed. Seven other runs peaked at 234 to 240 MB.

@@ -1,5 +1,7 @@
 # A product deleted after a long outage
 
+**Mechanism.** Products on the ground. **Harm.** Lost data.
+
 **How it showed (L2).** Three of five sites were down until four hours after a job's deadline. The next leader failed the job at
 once, and the stations deleted a product that they had held whole for five hours. Other jobs failed as "the cause is unknown", and no
 `failure` named them.

@@ -1,5 +1,7 @@
 # Jobs failed because one product site sent heartbeats but took no job data
 
+**Mechanism.** Products on the ground. **Harm.** Other broken promise.
+
 **How it showed.** One of three sites received no packet over 1,400 bytes. Of 8 jobs, 6 failed four hours after their deadline, with their products whole at the leader. The third site was never sent a byte.
 
 **Found by.** A tester of faults at the control sites, on real processes.

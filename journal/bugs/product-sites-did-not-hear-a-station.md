@@ -1,5 +1,7 @@
 # A job failed because its two product sites did not hear the station that had its product
 
+**Mechanism.** Products on the ground. **Harm.** Other broken promise.
+
 **How it showed.** Two sites dropped the connections that one plain station opened to them. Of 24 jobs that landed there, the 7 with just those product sites failed four hours after their deadline.
 
 **Found by.** A tester of one-way cuts, on real processes.

@@ -1,5 +1,7 @@
 # Jobs failed because their products landed on a station that could send no job data
 
+**Mechanism.** Products on the ground. **Harm.** Other broken promise.
+
 **How it showed.** One of three sites could send no packet over 1,400 bytes. The 3 of 7 jobs whose products landed there failed four hours after their deadline.
 In the simulator a plain station did the same.
 

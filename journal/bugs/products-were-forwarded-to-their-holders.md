@@ -1,5 +1,7 @@
 # Products were forwarded again to sites that had them
 
+**Mechanism.** Products on the ground. **Harm.** Other broken promise.
+
 **Found by** independent testing of [the new confirmations](confirmations-were-never-fresh.md) (model-run).
 
 **How it showed.** If sites sent heartbeats but answered no questions for 20 s, a whole backlog of products was sent to them again.

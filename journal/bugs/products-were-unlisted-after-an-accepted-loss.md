@@ -1,5 +1,7 @@
 # Products were in no catalogue after an accepted loss
 
+**Mechanism.** Backup and restore. **Harm.** Wrong answer.
+
 **How it showed.** After all job records were lost, the products and their items were served, but searches at every site found nothing.
 
 **Found by.** Independent testing of the clients (model-run).

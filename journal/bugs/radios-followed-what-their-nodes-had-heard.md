@@ -1,5 +1,7 @@
 # Radios followed what their nodes had heard
 
+**Mechanism.** Changes of the fleet. **Harm.** Other broken promise.
+
 ## The problem
 
 After orbits changed by kilometres without notice, two jobs that were admitted a minute later got a `plan_broken` and no `orbit_changed`.

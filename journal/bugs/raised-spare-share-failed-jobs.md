@@ -1,5 +1,7 @@
 # Raising `spare_storage_share` failed jobs that were nearly done
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed.** A job had booked 19,530 MB of a store of 22,000. The fleet was restarted with a share of 0.15 in place of 0.1, when only a small mosaic was left to make. Every repair was refused, and the job failed.
 So it did with no tuning at all, once the fleet had learned that outputs were 5% over their figure.
 

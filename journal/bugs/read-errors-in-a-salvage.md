@@ -1,5 +1,7 @@
 # Occasional read errors made a salvage drop good products
 
+**Mechanism.** Disks and job records. **Harm.** Lost data.
+
 **How it showed.** For 20 s, 2% of the reads of all sites' disks failed. No byte was changed, and 2 of 13 delivered products were lost for good.
 
 **Found by.** A tester of [an earlier fix](deleted-on-a-bad-read.md), on real processes.

@@ -1,5 +1,7 @@
 # Seconds of read errors stopped the fleet for good
 
+**Mechanism.** Disks and job records. **Harm.** Lost data.
+
 **How it showed.** For 8 s no site could read its copy of the job records. No byte was changed, but all raised `records_lost`, and answered 503 even after a restart.
 
 **Found by.** A tester of the job records, on real processes.

@@ -1,5 +1,7 @@
 # A site was ready before it knew of a new product
 
+**Mechanism.** Products on the ground. **Harm.** Lost data.
+
 **Found by.** A review of [the fix for the third copy](a-third-copy-that-nobody-asked-for.md) (model-run).
 
 **How it showed.** With `product_copies = 3`, `/readyz` was 200 at a product's third site for up to a second after the delivery, though that site had no copy.

@@ -1,5 +1,7 @@
 # Every site was ready while a second copy had room nowhere
 
+**Mechanism.** Products on the ground. **Harm.** Wrong answer.
+
 **Found by.** Independent testing of the ground disks (model-run).
 
 **How it showed.** One site was lost, and the other four had too little room to copy all its products. All four were ready, and replacing one of them lost a product.

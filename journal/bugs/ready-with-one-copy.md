@@ -1,5 +1,7 @@
 # A site that was alone said that it was ready
 
+**Mechanism.** Products on the ground. **Harm.** Lost data.
+
 **How it showed.** Once, at a site that was cut off and had the only copy of a product. An operator takes `/readyz` as leave to replace the next disk.
 
 **Found by.** The review at `3e71279`.

@@ -1,5 +1,7 @@
 # A restore and an accepted loss did not know what the store had
 
+**Mechanism.** Backup and restore. **Harm.** Lost data.
+
 **How it showed.** A restore called later jobs delivered with their products whenever the fleet file had a store. An accepted loss failed or forgot a job whose product was in the store.
 
 **Found by.** Reading, during independent testing of storage and of the operator's tools (model-run).

@@ -1,5 +1,7 @@
 # A refusal told the operator to move every live folder aside
 
+**Mechanism.** Disks and job records. **Harm.** Lost data.
+
 **How it showed.** The bundles of a cluster that had once been restored were lost, and made anew. Every host refused its folder as being from the other side of a restore, and said to move it aside.
 An operator who did so would have started empty, without the jobs since the last backup.
 

@@ -1,5 +1,7 @@
 # Refusals were known by their words, so some could not say all that was true
 
+**Mechanism.** Planning and repair. **Harm.** Wrong answer.
+
 **How it showed.** With `search.horizons_s = [1]`, a job that a longer search would fit was told that storage was short, or that it would fit only on capacity
 that is kept. And a deadline that a refusal had suggested was refused in its turn.
 

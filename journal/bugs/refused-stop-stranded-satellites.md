@@ -1,5 +1,7 @@
 # Going back from a refused stop stranded the satellites
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing of stops and stations (model-run).
 
 **How it showed.** The sites refused a stop's bundles because a job was under way, and the operator went back to the earlier ones. The fleet had drifted by 60 degrees. All 12 satellites stayed behind, and nothing was delivered.

@@ -1,5 +1,7 @@
 # Relays were not told that the origin was lost
 
+**Mechanism.** Custody and second copies. **Harm.** Lost data.
+
 **How it showed (L7).** A product's maker was erased while relays waited for passes. Ground control knew within a minute, and pieces stayed
 on one relay until they landed. A relay that did hear of the loss waited 75 minutes all the same.
 

@@ -1,5 +1,7 @@
 # Removing one's own webhook took the team's too
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **Found by** independent testing of the clients and connectors (model-run).
 
 **How it showed.** A new member removed her earlier webhook, as the manual advises. The team's of the same name went too, with its secret and its untold messages.

@@ -1,5 +1,7 @@
 # A repair served parts that it had yet to check
 
+**Mechanism.** Products on the ground. **Harm.** Lost data.
+
 **How it showed.** A station made up a piece of a large product while a site was mending its copy, or making a new one. The site took the piece for a part,
 and gave it to clients until it had summed the whole copy.
 

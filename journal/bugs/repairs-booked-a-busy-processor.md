@@ -1,5 +1,7 @@
 # One repair after another booked a processor that was behind
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed.** With steps that took up to three times their figures, and no fault, a job had seven new plans. Five put its steps back in the
 same slots, and each time the satellite answered that they would run four minutes late and miss their contact.
 

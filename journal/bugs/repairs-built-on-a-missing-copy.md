@@ -1,5 +1,7 @@
 # One repair after another was built on a copy that had never come
 
+**Mechanism.** Custody and second copies. **Harm.** Other broken promise.
+
 **How it showed.** One blackout gave a job eight new plans. Four in a row began from a capture at a satellite that kept reporting that it held nothing.
 
 **Found by.** The swarm, seed 40387100.

@@ -1,5 +1,7 @@
 # Repairs chased a processor that was behind
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed.** With variation and no other fault, a job had 7 new plans, where the swarm allows 6. It was delivered on time, no step ran twice, and `overfly check` passed.
 
 **Found by.** The swarm, seed 14852031, at `ea84381`.

@@ -1,5 +1,7 @@
 # Repairs crowded out a lone piece
 
+**Mechanism.** Custody and second copies. **Harm.** Lost data.
+
 **How it showed.** In one play of swarm seed 1000306, five of an overloaded fleet's twelve satellites lost their disks, and pieces had one holder for four hours.
 
 **Cause.** A spare had only idle link time. A holder that is crowded out gets no new jobs, but the repairs of jobs whose data lies on it must use its links,

@@ -1,5 +1,7 @@
 # Repairs put off for hours
 
+**Mechanism.** Planning and repair. **Harm.** Security hole, crash or hang.
+
 **How it showed (C14).** After twelve short changes of leader, a job lost its camera. Its leader did not look at it for twelve hours, and
 then gave it up, on a healthy fleet.
 

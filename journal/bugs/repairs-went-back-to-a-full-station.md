@@ -1,5 +1,7 @@
 # Repairs sent pieces to the same full station again and again
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **Found by** the swarm, with disks that were made to fill up while jobs ran (seeds 45000219 and 44000242).
 
 **How it showed.** A station filled up and refused a job's pieces. Up to seven repairs in a row sent them there again, which cost the job 24 minutes.

@@ -1,5 +1,7 @@
 # A repeat of the last outage
 
+**Mechanism.** Schedules and outages. **Harm.** Wrong answer.
+
 **How it showed.** A repeat of the 1,000th planned outage got 409, though that outage was planned and the call is safe to repeat.
 
 **Found by.** A tester of the operator's tools, reading the code.

@@ -1,5 +1,7 @@
 # Repeats of small products choked a slow network, and a job failed
 
+**Mechanism.** Products on the ground. **Harm.** Other broken promise.
+
 **How it showed.** Without `[ground]`, with 20 Mbit/s between stations and four products of 15 real MB, each station sent over 450 MB in 3.5 minutes.
 Some pieces never crossed, one job failed, and others were hours late.
 

@@ -1,5 +1,7 @@
 # A first token that had been replaced could still sign warrants, seals and marks
 
+**Mechanism.** Security. **Harm.** Security hole, crash or hang.
+
 **How it showed** (K45). After `overfly up --new-token`, the keys of the control sites were those of the old token.
 
 **Found by.** A review of the code and its documents (model-run).

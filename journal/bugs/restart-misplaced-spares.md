@@ -1,5 +1,7 @@
 # A restart gave the room for spares to outputs that had never had a second holder
 
+**Mechanism.** Custody and second copies. **Harm.** Other broken promise.
+
 **How it showed.** A satellite restarted as two other holders of its pieces were lost, and no site led for hours. Pieces of two outputs stayed on it alone
 for 5.5 and 6.3 hours, which breaks promise 2.
 

@@ -1,5 +1,7 @@
 # A fleet that started again took ports that another had reserved
 
+**Mechanism.** Hosts and input files. **Harm.** Other broken promise.
+
 **How it showed.** Two fleets on one machine could be given the same port, if one was starting and the other started again from its data folder.
 
 **Found by.** Not recorded; it was found while other bugs were being fixed.

@@ -1,5 +1,7 @@
 # A restore dropped a job for an earlier one
 
+**Mechanism.** Backup and restore. **Harm.** Lost data.
+
 **How it showed.** A fleet was restored without its logs, and a client submitted a forgotten key again. That job was delivered and backed up. A second restore, given the logs
 of both lost fleets, made it `failed`, without its product.
 

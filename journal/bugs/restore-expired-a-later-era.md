@@ -1,5 +1,7 @@
 # A restore expired new products by an earlier era's horizon
 
+**Mechanism.** Backup and restore. **Harm.** Lost data.
+
 **How it showed.** A second restore, with the disks of the lost fleet and of the first restored one, answered 410 for products that no policy had covered (operator 3).
 
 **Found by.** Independent testing of the operator's tools (model-run).

@@ -1,5 +1,7 @@
 # A restore guessed which job of a key was the later
 
+**Mechanism.** Backup and restore. **Harm.** Wrong answer.
+
 **How it showed.** One backup was restored twice, and each of the two lost fleets had a job under a key that the backup lacked. Given both fleets' logs, the restore kept the
 earlier job's owner and checksum. A job that `accept-loss` had found again was also taken for the later, and its key gave its product.
 

@@ -1,5 +1,7 @@
 # Bug: a restore heard only the leader
 
+**Mechanism.** Backup and restore. **Harm.** Wrong answer.
+
 **How it showed.** A job was delivered after the backup, and the leader's machine was lost with its logs. The other sites' logs showed the job's product arrive,
 yet `restore --events` forgot the job. Its key answered 404, and was admitted again with another product.
 

@@ -1,5 +1,7 @@
 # A restore invented jobs for refusals and quotes
 
+**Mechanism.** Backup and restore. **Harm.** Wrong answer.
+
 **How it showed.** After `restore --events`, every key that had only been refused or quoted was a `failed` job, and was taken for good.
 
 **Found by.** A tester of [an earlier fix](restore-heard-only-the-leader.md), which caused it, on real processes.

@@ -1,5 +1,7 @@
 # A restore trusted the logs, and left the disks behind
 
+**Mechanism.** Backup and restore. **Harm.** Lost data.
+
 ## The problem
 
 A restore learned of later jobs only from event logs, which are not synced unless `--sync-events` is given. After a power cut the

@@ -1,5 +1,7 @@
 # `restore --events` lost owners, and mixed up the jobs of one key
 
+**Mechanism.** Backup and restore. **Harm.** Wrong answer.
+
 **How it showed.** If the log of the admitting site was gone, a restored job had no owner, so its analyst got 403. A key that was used again after an accepted loss could get the earlier job's owner, and its checksum in the reason.
 
 **Found by.** A tester of the operator's tools, reading the code.

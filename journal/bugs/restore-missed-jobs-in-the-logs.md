@@ -1,5 +1,7 @@
 # `restore --events` missed jobs that its logs told of
 
+**Mechanism.** Backup and restore. **Harm.** Other broken promise.
+
 **How it showed.** A compressed log that was cut short, or that was two files joined, was read in part without a word, so that the keys of its other jobs were free again.
 And with logs that have no `submitted_s`, the backup's job stood under a key that the logs gave to another owner or another product.
 

@@ -1,5 +1,7 @@
 # A restore onto a full disk printed a traceback
 
+**Mechanism.** Backup and restore. **Harm.** Security hole, crash or hang.
+
 **How it showed.** `overfly restore` ran out of room while it wrote a site's database, and ended with a traceback.
 
 **Found by.** The review at `3e71279`.

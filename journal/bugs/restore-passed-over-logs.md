@@ -1,5 +1,7 @@
 # A restore passed over event logs without a word
 
+**Mechanism.** Backup and restore. **Harm.** Wrong answer.
+
 **How it showed.** With `--events DATA/events`, or with a `DATA/archive` that could not be listed, a restore kept 1 key of 1,422. A delivered job answered 404, and its key was admitted again.
 
 **Found by.** A tester of the operator's tools, on real processes.

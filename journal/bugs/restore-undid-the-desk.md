@@ -1,5 +1,7 @@
 # A restore forgot orders, and revived what had been cancelled or forbidden
 
+**Mechanism.** Backup and restore. **Harm.** Lost data.
+
 **How it showed.** With every disk at hand, a delivered order answered 404, a cancelled standing order made jobs, and a removed webhook posted to a forbidden origin (operator 1, desk 5, K17, K42, K111). Later versions of the fleet, denials and forecasts were forgotten too.
 
 **Found by.** Independent testing of the operator's tools and of the order desk, and a review of the code (all model-run).

@@ -1,5 +1,7 @@
 # Restores and upgrades trusted too much
 
+**Mechanism.** Backup and restore. **Harm.** Lost data.
+
 A second reading of eras, migrations and `restore --disks` compared each removed test with the fault that it had staged. It found these.
 
 | fault | what happened | the fix |

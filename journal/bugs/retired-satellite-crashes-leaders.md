@@ -1,5 +1,7 @@
 # Retiring a satellite crashed every leader
 
+**Mechanism.** Changes of the fleet. **Harm.** Security hole, crash or hang.
+
 **How it showed (C26).** A satellite was retired as the guide says, with no job under way. Every site that won an election then crashed.
 
 **Found by.** The review at `3e71279`.

@@ -1,5 +1,7 @@
 # `--reuse` ignored the folders that an increment rests on
 
+**Mechanism.** Backup and restore. **Harm.** Lost data.
+
 **Found by.** A reading of the code during independent testing of the operator's tools (model-run).
 
 **How it showed.** With the latest increment as `--reuse`, a backup failed for a lost product that the series had.

@@ -1,5 +1,7 @@
 # `backup --reuse` carried a deleted product into every later backup
 
+**Mechanism.** Backup and restore. **Harm.** Wrong answer.
+
 **Found by.** Independent testing of the operator's tools (model-run), at `36f8c558`.
 
 **How it showed.** An operator deleted a product, and made each new backup with `--reuse` of the one before. Each had the product's bytes (P9.5).

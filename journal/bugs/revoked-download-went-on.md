@@ -1,5 +1,7 @@
 # A revoked token got the rest of its download
 
+**Mechanism.** Security. **Harm.** Security hole, crash or hang.
+
 **How it showed** (C10). A client read the first bytes of a product, had its token revoked, and six seconds later read all the rest.
 
 **Found by.** The review at `3e71279`.

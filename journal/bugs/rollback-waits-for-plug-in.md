@@ -1,5 +1,7 @@
 # A run never ended if a station ran a plug-in when its disk was copied
 
+**Mechanism.** Imaging. **Harm.** Security hole, crash or hang.
+
 **How it showed (C33).** With a `rollback` of a station that was running a plug-in, `overfly run` hung with its clock stopped.
 
 **Found by.** The review at `3e71279`.

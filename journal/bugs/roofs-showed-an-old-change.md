@@ -1,5 +1,7 @@
 # Bright roofs showed an old change
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed.** Two equal, cloudless scenes had bright roofs on 6% of their ground. `change` marked 99% of it as grown, since an older scene was bare.
 
 **Found by.** A tester of an earlier fix.

@@ -1,5 +1,7 @@
 # Room is called taken after it is free again (open)
 
+**Mechanism.** Blame. **Harm.** Other broken promise.
+
 **Found by** the swarm, in seed 49300740.
 
 **How it showed.** `room_taken` named a job 25 s after the other job's data had left the store, and minutes before the room was needed.

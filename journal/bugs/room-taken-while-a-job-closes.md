@@ -1,5 +1,7 @@
 # Room that was taken while a job closed
 
+**Mechanism.** Blame. **Harm.** Other broken promise.
+
 A job that is closed keeps its room until its data expires, which is longer than its plan had booked. The ledger took
 that over only once the write had been confirmed. A plan that was committed meanwhile could book the same room. Swarm
 seed 4921893 showed it as an over-reservation. The ledger now changes as the write is queued. That costs nothing, since

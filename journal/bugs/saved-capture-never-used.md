@@ -1,5 +1,7 @@
 # A saved capture that was never used
 
+**Mechanism.** Custody and second copies. **Harm.** Lost data.
+
 **How it showed (L4).** Both holders of a saved capture rebooted, its retake was spoiled, and its window closed. The holders came back
 with the capture eleven hours before the deadline. The job failed all the same, and the capture was freed.
 

@@ -1,5 +1,7 @@
 # `saved` counted a copy that was known to be lost
 
+**Mechanism.** Custody and second copies. **Harm.** Lost data.
+
 **How it showed (L6).** The first pieces of an output went to a neighbour that was then erased. Their maker logged that failure, sent the
 rest elsewhere, called the output saved, and freed its inputs.
 

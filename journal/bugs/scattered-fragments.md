@@ -1,5 +1,7 @@
 # A job failed although every fragment of its capture was in orbit
 
+**Mechanism.** Products on the ground. **Harm.** Lost data.
+
 **The problem.** Fragments travel one by one, and ground control saw a piece only at a node that had [all of them](../pieces-by-real-bytes.md). Spares can part them: a contact ends,
 or a store takes the first fragment and is then full. If the last whole holder was lost, the step was made again. In the two tests below its window had closed, and the job failed.
 The same blindness kept strays until their job ended. And a satellite with a whole spare could give up one fragment for three keepers that had only that one, which left a piece whole nowhere but at its maker.

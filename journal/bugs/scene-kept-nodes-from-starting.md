@@ -1,5 +1,7 @@
 # A scene kept nodes from starting
 
+**Mechanism.** Imaging. **Harm.** Security hole, crash or hang.
+
 **How it showed.** A mosaic that served as a scene was cut short while the fleet ran. No satellite that rebooted started again.
 
 **Found by.** A tester of an earlier fix, on real processes.

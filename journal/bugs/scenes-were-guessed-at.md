@@ -1,5 +1,7 @@
 # A scene's bands, offset and date were guessed
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **Found by** independent testing with public reports and files (model-run), as outside 3 and 9. It was known in part, as K16.
 
 **How it showed.** Red and blue were swapped, a dark lake kept Sentinel-2's offset in, and near infrared that was marked as alpha was dropped.

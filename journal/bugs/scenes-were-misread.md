@@ -1,5 +1,7 @@
 # Scenes were misread without a word
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **The problem.** The reader knew a few names of bands, and fell back on a default for everything else. Bands named B2, B3, B4 and B8 swapped red and blue. In a stack of twelve bands a felling read
 +0.06 where it is -0.62. Sentinel-2's offset of 1,000 counts made unchanged forest a loss, counts that were stored as floats gave an empty product, and a date with underscores lost to the time of the export.
 Each default was applied to a file that had said something else.

@@ -1,5 +1,7 @@
 # A search and an order meant different ground
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **Found by** independent testing of the order desk and of public clients (model-run), as desk 10 and outside 10.
 
 **How it showed.** A search from 130 W to 60 E found Tokyo. At `/stac`, a `crs` or another copy of the map found nothing.

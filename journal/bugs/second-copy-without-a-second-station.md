@@ -1,5 +1,7 @@
 # The check asked for a second copy while no second station was up
 
+**Mechanism.** Custody and second copies. **Harm.** Other broken promise.
+
 **How it showed (B22).** Seed 23104355, in a fleet with one control site, whose other stations were down for three hours.
 
 **Found by.** The swarm, seed 23104355, in the review at `3e71279`.

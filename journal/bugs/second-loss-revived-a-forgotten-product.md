@@ -1,5 +1,7 @@
 # A second accepted loss revived a forgotten job's product
 
+**Mechanism.** Backup and restore. **Harm.** Lost data.
+
 **How it showed.** A loss was accepted, a forgotten job's key was used again, and an old disk came back. After a second accepted loss the later job was `delivered` with the forgotten job's
 picture, and its own product was written over.
 

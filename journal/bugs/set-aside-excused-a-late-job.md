@@ -1,5 +1,7 @@
 # A copy that was set aside could excuse a late job
 
+**Mechanism.** The check and the tests. **Harm.** Lost data.
+
 **How it showed.** The check let a fault at a node excuse a late job, though that node had set its only piece of the job aside. Likewise a large output that was set aside still counted as in the way.
 
 **Found by.** A tester of [an earlier fix](kept-without-a-start.md), reading the code.

@@ -1,5 +1,7 @@
 # Settling for too little
 
+**Mechanism.** Planning and repair. **Harm.** Wrong answer.
+
 **How it showed (W10).** With no fault, `deliver_best` delivered a tile with 100% cloud that could still have been captured clear, and one with 91%
 when 64% was in hand (seeds 60900030, 60900112, 63402393 and 63400712).
 

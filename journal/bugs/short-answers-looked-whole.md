@@ -1,5 +1,7 @@
 # An answer that was cut short looked whole
 
+**Mechanism.** Retries and the API. **Harm.** Wrong answer.
+
 **Found by** independent testing of ground control (model-run), as core 5. A batch ended as a complete 200 with 24 of its 400 lines.
 
 **Cause.** A stream ended when its token was revoked or could not be read, and the site then sent the proper end of the body. A batch did the same in two more cases:

@@ -1,5 +1,7 @@
 # Short delays added up, and no overrun was logged
 
+**Mechanism.** Blame. **Harm.** Wrong answer.
+
 **Found by** the [stricter check](an-overrun-needed-no-proof.md), in two of three runs on real processes at speed 400, on four busy cores.
 
 **How it showed.** A plan broke in a run without faults, minutes before the first overrun.

@@ -1,5 +1,7 @@
 # One short write made a record unreadable
 
+**Mechanism.** Disks and job records. **Harm.** Security hole, crash or hang.
+
 **How it showed (C23).** A disk filled up in the middle of an event's line, and had room again for the next. `overfly check`, `explain`
 and `report` then refused the whole record.
 

@@ -1,5 +1,7 @@
 # The shortest horizon hung the planner
 
+**Mechanism.** Planning and repair. **Harm.** Security hole, crash or hang.
+
 **How it showed** (C35). With `search.horizons_s = [1]` the planner never answered.
 
 **Found by.** The review at `3e71279`.

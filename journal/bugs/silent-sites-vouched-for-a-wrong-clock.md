@@ -1,5 +1,7 @@
 # Silent sites vouched for a wrong clock
 
+**Mechanism.** Clocks. **Harm.** Wrong answer.
+
 **Found by.** Independent testing of the core (model-run), on real processes.
 
 **How it showed.** With one of three sites down, a step of two days at the clerk's host used up 49 periods of an hourly standing order. And a clerk that was

@@ -1,5 +1,7 @@
 # `--since` failed for a removed product
 
+**Mechanism.** The object store and expiry. **Harm.** Other broken promise.
+
 **How it showed.** Desk 9: the command exited with 4, even as the repeat of an admitted order.
 
 **Found by.** Independent testing of the order desk (model-run).

@@ -1,5 +1,7 @@
 # `--since KEY` looked back to that product's first capture for every tile
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed.** A forest went between the captures of a mosaic's two tiles, and the later one showed that. `change --since` that mosaic reported the loss there again.
 
 **Found by.** A tester of the clients' tools.

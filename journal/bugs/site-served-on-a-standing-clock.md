@@ -1,5 +1,7 @@
 # A site served on a clock that stood
 
+**Mechanism.** Clocks. **Harm.** Other broken promise.
+
 **How it showed.** The leader's wall clock was set back by 15 s. A job got a start three mission seconds before it was sent, the mission time
 went back between sites, and `/servingz` stayed 200.
 

@@ -1,5 +1,7 @@
 # A repair's slack made a job late
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed.** Three jobs' steps took twice their figures. One's product was made 1,000 s before it was due, but its second repair had given up the pass that followed. It was late.
 
 **Found by.** A tester of an earlier fix, on real processes.

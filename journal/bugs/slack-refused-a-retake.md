@@ -1,5 +1,7 @@
 # Slack got a retake refused
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed.** A job was repaired for a slow step, and then a tile was cloudy. It failed with "no further capture could be delivered by the deadline", though one could. A plan around an outage was refused likewise.
 
 **Found by.** A tester of an earlier fix, on real processes.

@@ -1,5 +1,7 @@
 # An idle cluster refused jobs for low batteries that were not low
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed.** A cluster of 8 satellites with weak arrays and no crosslinks refused 4 of 18 quotes that `overfly up` accepted, since "the batteries have too little energy left".
 
 **Found by.** A tester of an earlier fix, on real processes.

@@ -1,5 +1,7 @@
 # A polygon with a sliver gave a traceback
 
+**Mechanism.** Orders and the catalogue. **Harm.** Security hole, crash or hang.
+
 **How it showed** (C34). `overfly order` ended in an error of GEOS for a valid polygon with a crack a few centimetres wide.
 
 **Found by.** The review at `3e71279`.

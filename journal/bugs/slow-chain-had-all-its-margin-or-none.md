@@ -1,5 +1,7 @@
 # A chain of slow steps was booked with all of its margin or none
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed.** On an idle fleet, three steps each turned out to need half of an orbit's sunlight. Each was cut short in its turn, and the job failed four hours after its deadline.
 
 **Found by.** The mender of [the bug before it](slow-chain-was-cut-in-its-own-slots.md), on more seeds.

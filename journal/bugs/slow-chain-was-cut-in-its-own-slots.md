@@ -1,5 +1,7 @@
 # A chain of slow steps was cut short in slots that were its own
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed.** On an idle fleet with small batteries, a job whose steps were up to four times slow failed, four hours after its deadline. It had been delivered before
 [slow steps were cut short](slow-step-took-energy.md).
 

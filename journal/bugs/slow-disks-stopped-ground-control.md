@@ -1,5 +1,7 @@
 # Slow disks stopped all admission and delivery
 
+**Mechanism.** Disks and job records. **Harm.** Security hole, crash or hang.
+
 **Found by** independent testing under stress (model-run), as stress 4.
 
 **How it showed.** With 0.25 s more for each sync at all five sites, at speed 120, none of 16 submissions was admitted in 40 s, and no job was delivered.

@@ -1,5 +1,7 @@
 # A slow plan made the leader forget the outage that its job had waited out
 
+**Mechanism.** Blame. **Harm.** Other broken promise.
+
 **How it showed.** A client tried to submit a job while the sites were down. When they were back, its plan took more than 20 s of wall time.
 The job was late by the client's first try, and no `failure` named it.
 

@@ -1,5 +1,7 @@
 # A station with slow syncs refused every piece from orbit
 
+**Mechanism.** Custody and second copies. **Harm.** Security hole, crash or hang.
+
 **Found by** a review of [the fix for slow disks](slow-disks-stopped-ground-control.md) (model-run).
 
 **How it showed.** A station whose syncs took half a second stored nothing from a satellite. From another station it allowed itself a second, where the world's rules allow a quarter.

@@ -1,5 +1,7 @@
 # A slow step failed its job on full batteries
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed.** An idle fleet had batteries of 2,000 Wh, never under 1,942. One job of 20 steps, each up to four times slow, failed because
 "the batteries have too little energy left". It had been delivered before [slow steps were cut short](slow-step-took-energy.md).
 

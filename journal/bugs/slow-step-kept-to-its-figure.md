@@ -1,5 +1,7 @@
 # A step that kept to its figure was logged as slow
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed** (B20). Seed 12401210 logged `slow_step` for a step that took 34.2 s, where the fleet file allows 35 s.
 
 **Found by.** The swarm, seed 12401210, in the review at `3e71279`.

@@ -1,5 +1,7 @@
 # A slow step took a later job's energy
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed** (the rest of B11). In the shadow, a step took 1.9 times its figure, and the battery bore that. Another job's step, which was booked
 on the same energy, was refused as `battery_low`. Ten steps that were each 14 s slow did the same.
 

@@ -1,5 +1,7 @@
 # A slow step was cut short twice
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed.** Two of 52 random jobs with slow steps, each alone on its fleet, failed four hours after their deadlines. Both were delivered if no step was cut short.
 
 **Found by.** A tester of [an earlier fix](slow-chain-had-all-its-margin-or-none.md), in the simulator and on real processes.

@@ -1,5 +1,7 @@
 # An invalid job froze the site that read it
 
+**Mechanism.** Security. **Harm.** Security hole, crash or hang.
+
 **How it showed** (C1). A job of 160 KB with a misspelt input kept a leader's loop for over a minute, from a token with no quota.
 
 **Found by.** The fault check, by its rule `calm`, in the review at `3e71279`.

@@ -1,5 +1,7 @@
 # A job that was slow to plan never got an answer
 
+**Mechanism.** Planning and repair. **Harm.** Security hole, crash or hang.
+
 **How it showed** (C6). A job that took over 5 s of wall time to plan got 503 for ever, and kept others from a single worker. A
 repair as slow was never taken. Past 60 s each try killed a worker.
 

@@ -1,5 +1,7 @@
 # A slow turner dropped a capture that had time to turn
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed** (B1). At 0.3 degrees a second, a satellite dropped a capture to protect the next, without any fault, and the job
 was 91 minutes late.
 

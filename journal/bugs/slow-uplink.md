@@ -1,5 +1,7 @@
 # A plan did not allow for its own commands
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed** (B2). At 1,200 bits a second the commands for twelve tiles came after their captures were due, and the job was
 late without a fault.
 

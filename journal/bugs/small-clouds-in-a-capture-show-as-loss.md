@@ -1,5 +1,7 @@
 # Small clouds in a capture show as a loss
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed.** Unchanged forest had clouds of 100 m on a twentieth of its ground. After `cloud_mask`, `change` marked 103 of 828 pixels as lost. With clouds of 25 or 50 m it was nearly a third.
 
 **Found by.** The mender of [another bug](bright-ground-showed-an-old-change.md), in process.

@@ -1,5 +1,7 @@
 # Small clouds in an earlier scene showed as growth
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed.** A twentieth of an earlier scene of forest was cloud, in specks smaller than a product's pixel. `change` marked 29% of the unchanged forest as grown.
 
 **Found by.** A tester of the clients' tools, reading the code.

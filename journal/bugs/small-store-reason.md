@@ -1,5 +1,7 @@
 # A job that would just fit a small store got a false reason
 
+**Mechanism.** Planning and repair. **Harm.** Wrong answer.
+
 **How it showed** in a sweep of sizes over stores of 4,000 MB. Without crosslinks, two tiles of 1,000 MB were refused because "the
 crosslinks cannot bring its inputs together".
 

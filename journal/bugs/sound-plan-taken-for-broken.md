@@ -1,5 +1,7 @@
 # A sound plan taken for broken
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed (B17).** In a fleet with `[ground]`, a new leader logged `plan_broken`, about nobody, for a job that had not begun.
 
 **Found by.** The review at `3e71279`.

@@ -1,5 +1,7 @@
 # Surplus spares crowded out one that was needed
 
+**Mechanism.** Custody and second copies. **Harm.** Lost data.
+
 **How it showed.** No site led for hours, in a busy fleet with stores of 4 GB. Spares filled every satellite's spare storage, many with three to seven holders,
 and a piece that was truly alone waited 8,778 s.
 

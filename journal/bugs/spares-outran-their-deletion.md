@@ -1,5 +1,7 @@
 # New spares came as fast as surplus ones were deleted
 
+**Mechanism.** Custody and second copies. **Harm.** Other broken promise.
+
 **Found by.** The swarm, seed 4400372, in a sparse fleet of eight satellites.
 
 **How it showed.** For over six hours a piece was on four or five satellites, where the policy allows three. No data was at risk.

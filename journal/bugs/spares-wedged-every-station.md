@@ -1,5 +1,7 @@
 # Queueing spares kept every station busy for good
 
+**Mechanism.** Custody and second copies. **Harm.** Security hole, crash or hang.
+
 **How it showed (C21).** The reference day on `kestrel-ground.toml`, on real processes at speed 100 and `a62aabc7`. It went well until 16:00. Then the leader lagged long enough to lose the lead, and sites
 took each other for silent. From 17:22 every station used a whole core, no site led, and no job was admitted or delivered. We stopped it at 21:00.
 

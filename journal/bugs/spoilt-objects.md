@@ -1,5 +1,7 @@
 # An object that a failed upload had left counted as a copy
 
+**Mechanism.** The object store and expiry. **Harm.** Lost data.
+
 A site gives up its copy of a product only once the store has given back the same bytes. But a site that *lacked* the product only asked whether objects of its
 names existed. If the store had spoilt the upload, they did. A site with a new disk then made no copy and became ready, so replacing the product's two sites in turn
 lost it. A server that drops an object's metadata would have done that to every product. It was found by reading, and is staged in

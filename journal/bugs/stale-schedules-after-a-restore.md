@@ -1,5 +1,7 @@
 # Schedules went by stale orbits just after a restore
 
+**Mechanism.** Backup and restore. **Harm.** Wrong answer.
+
 **Found by** independent testing of backups (model-run).
 
 **How it showed.** For some seconds after a restore with another fleet file, 571 of 1,002 listed activities were impossible.

@@ -1,5 +1,7 @@
 # Stations that stood still were blamed for a missing copy
 
+**Mechanism.** Blame. **Harm.** Other broken promise.
+
 **Found by** the swarm, seeds 3458200537 and 100000048200149, and later 2010304098 and 2010400151.
 
 **How it showed.** A product had one copy for 55 minutes. Another waited at two sites for over an hour.

@@ -1,5 +1,7 @@
 # STAPI's 409 lacked its `limit`
 
+**Mechanism.** Orders and the catalogue. **Harm.** Other broken promise.
+
 **How it showed** (B27). A STAPI order over its quota was not told which limit it had met.
 
 **Found by.** The review at `3e71279`.

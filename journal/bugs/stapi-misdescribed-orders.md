@@ -1,5 +1,7 @@
 # STAPI misdescribed some orders
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **How it showed.** An order that a restore or `accept-loss` had kept without its steps got 404, while sending it again got 409, so its client never learned why it failed.
 A mosaic of detections was linked as a GeoTIFF. Under faults, `tasked` and `processing` were dated up to 144 s before the capture.
 

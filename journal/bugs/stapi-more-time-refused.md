@@ -1,5 +1,7 @@
 # More time made a STAPI order fail
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **How it showed** (W20). An order that fitted until midnight was refused when it was also allowed the night and a minute of the
 next day.
 

@@ -1,5 +1,7 @@
 # A STAPI order for other dates was taken for a repeat
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **How it showed** (W18). An order with a key that was in use, and for a week later, got 201 and the first order. Nothing was
 captured on its dates.
 

@@ -1,5 +1,7 @@
 # A STAPI order that was sent again was told to choose another key
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **How it showed** (W19). A repeat that came while the first try was being planned got 409, though the order was admitted. A client
 that obeyed ordered twice.
 

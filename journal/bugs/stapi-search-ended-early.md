@@ -1,5 +1,7 @@
 # A STAPI search ended at its first gap
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **How it showed** (W21). A search of a week found 3 opportunities of 8, and had no `next` link.
 
 **Found by.** The review at `3e71279`.

@@ -1,5 +1,7 @@
 # An outage put a job off until the next morning, and nothing was logged
 
+**Mechanism.** Blame. **Harm.** Other broken promise.
+
 **How it showed** (B13). The sites were down for 15 minutes while a `when_possible` job had just over two hours of daylight left. It started the next
 morning, with no event. Seeds 60710325 and 63402347 ended with such a job still waiting.
 

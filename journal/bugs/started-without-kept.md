@@ -1,5 +1,7 @@
 # A start was logged without what it found
 
+**Mechanism.** Hosts and input files. **Harm.** Security hole, crash or hang.
+
 **How it showed.** On a full disk a node logged `started`, and died when its `kept` events did not fit. The record then read as if its pieces were lost,
 until a later start had logged them.
 

@@ -1,5 +1,7 @@
 # Starved sites deposed each other while the clock ran on
 
+**Mechanism.** Leaders and shards. **Harm.** Security hole, crash or hang.
+
 **How it showed.** The day in daylight, on real processes at `a62aabc7`, at speed 50 on ten cores of a busy host. From 9:47, with 1,485 jobs under way, there were 39 elections in three hours of mission time
 and next to no job was admitted or delivered. The clock ran at about 30 throughout. We stopped it at 12:58. [The day with `[ground]`](spares-wedged-every-station.md) began to break down in the same way.
 

@@ -1,5 +1,7 @@
 # A plain station was believed in any name
 
+**Mechanism.** Security. **Harm.** Security hole, crash or hang.
+
 **How it showed** (C8). With only its own key, a plain station cancelled jobs and paused admission in an operator's name, fetched products,
 passed for a control site, and forged commands and telemetry.
 

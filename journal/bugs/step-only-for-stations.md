@@ -1,5 +1,7 @@
 # A step that only a station could run was refused
 
+**Mechanism.** Planning and repair. **Harm.** Wrong answer.
+
 **How it showed** (W23). An idle fleet refused a step that takes hours in orbit and seconds at a station, and blamed its
 processors or its overflights.
 

@@ -1,5 +1,7 @@
 # A stopped step process failed its job, and a plug-in was blamed
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed (W7).** One station's step process was stopped by a signal. Its job failed six hours later, because "the plug-in for
 cloud_mask" was still running, though that operation is built in and two other stations were idle.
 

@@ -1,5 +1,7 @@
 # A stop's hardware waits for an announced change
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** independent testing of stops and stations (model-run). It is open.
 
 **How it shows.** An antenna was announced for 20 hours ahead. A stop's file then took back the cameras of an earlier refit, but captures were still booked on those satellites.

@@ -1,5 +1,7 @@
 # Storage logged as a new plan
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed (B18).** In seed 23006594 a job without a repair had `replanned` and `booked` events, and entries in its history, whose
 delivery was in the past.
 

@@ -1,5 +1,7 @@
 # A starved site stored pieces too late
 
+**Mechanism.** Custody and second copies. **Harm.** Other broken promise.
+
 **How it showed.** At ten times Kestrel, a site that was short of processor time stored 13 surplus pieces up to 140 mission seconds after their sender had let them go, where 62 are allowed.
 
 **Cause.** A station dropped only the pieces that had [waited out a freeze](stored-long-after-a-pause.md). One that is merely slow leaves them unread for as long.

@@ -1,5 +1,7 @@
 # Pieces that had waited out a pause were stored too late
 
+**Mechanism.** Custody and second copies. **Harm.** Other broken promise.
+
 **How it showed (B23).** On a starved host, a site logged pieces as `stored` just over 30 s after it woke. Their station had released them by then.
 
 **Found by.** The review at `3e71279`.

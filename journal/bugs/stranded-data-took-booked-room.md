@@ -1,5 +1,7 @@
 # Stranded data took room that another job had booked
 
+**Mechanism.** Custody and second copies. **Harm.** Other broken promise.
+
 **How it showed.** Three jobs' pieces were stranded on one relay, and a fourth that had booked its store was hours late (B7). Of two jobs that
 were booked far ahead, the earlier was delayed by over an hour, and the later found no room (B8). No fault had touched either victim.
 

@@ -1,5 +1,7 @@
 # Two seeds kept more copies than the policy allows
 
+**Mechanism.** Custody and second copies. **Harm.** Other broken promise.
+
 Both cost room, and endangered nothing. Both pass at `e5623a60`, where the same seed plays other events.
 
 **A cloudy look was copied again and again (seed 60761029).** A look needs a second holder in orbit, so a satellite sends a spare if its other holder is a station.

@@ -1,5 +1,7 @@
 # A surplus copy stayed for hours
 
+**Mechanism.** Custody and second copies. **Harm.** Other broken promise.
+
 **How it showed (B19).** In seed 13230007 a piece stayed on five holders for over three hours.
 
 **Found by.** The swarm, seed 13230007, in the review at `3e71279`.

@@ -1,5 +1,7 @@
 # Copies made during an outage stayed for ever
 
+**Mechanism.** Products on the ground. **Harm.** Other broken promise.
+
 **Found by.** Independent testing of storage (model-run), as part of storage 4.
 
 **How it showed.** Each short pause of a site left more copies on the others' disks.

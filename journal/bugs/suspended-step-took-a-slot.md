@@ -1,5 +1,7 @@
 # A step that a pause had suspended took a later job's slot
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed** (B9). A pause of ten minutes suspended a step, which then ran on through the slot of a job that was submitted after the
 pause. That job was late, and no fault had touched it.
 

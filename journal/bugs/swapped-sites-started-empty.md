@@ -1,5 +1,7 @@
 # Bug: two sites that were swapped both started empty
 
+**Mechanism.** Disks and job records. **Harm.** Lost data.
+
 **How it showed.** A cluster's bundles were lost and made anew, with two `--ground` hosts in another order. Two sites each started on an empty folder, beside
 the other's real one. All became ready, and a product that only those two had was called lost.
 

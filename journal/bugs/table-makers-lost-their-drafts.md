@@ -1,5 +1,7 @@
 # Makers of contact tables crashed when their drafts were deleted
 
+**Mechanism.** Disks and job records. **Harm.** Security hole, crash or hang.
+
 **Found by** independent testing of the operator's tools (model-run).
 
 **How it showed.** In a fleet with batteries and updated orbits, the makers of tables died of `FileNotFoundError` at a start.

@@ -1,5 +1,7 @@
 # Taken room had no cause that the check accepted
 
+**Mechanism.** Blame. **Harm.** Other broken promise.
+
 A `room_taken` must name the node whose fault set the other job back. Three kinds of cause were missing. Each was first reasoned out, and then staged.
 
 | the other job | what went wrong | now |

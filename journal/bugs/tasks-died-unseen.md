@@ -1,5 +1,7 @@
 # Background tasks could die unseen
 
+**Mechanism.** Hosts and input files. **Harm.** Security hole, crash or hang.
+
 **Found by** a review of the code (model-run), as K35. K33, a host that once ended with code 0 after a freeze, came from a fault check.
 
 **How it showed.** No trigger is known. An exception would have ended a station's listener, its line to a peer or a host's following of the wall clock, without a word.

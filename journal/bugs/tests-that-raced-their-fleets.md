@@ -1,5 +1,7 @@
 # Two tests raced their own fleets
 
+**Mechanism.** The check and the tests. **Harm.** Other broken promise.
+
 **Found by.** A full run of the tests on a busy host, and repeated runs afterwards. In both cases the test was wrong, and each keeps all its assertions.
 
 ## A deleted product's object stayed in the store

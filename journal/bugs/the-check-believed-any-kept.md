@@ -1,5 +1,7 @@
 # The check believed any `kept`
 
+**Mechanism.** The check and the tests. **Harm.** Wrong answer.
+
 **Found by** independent testing of `overfly check` with doctored records (model-run). No node was seen to log such a line.
 
 **How it showed.** A `saved` with one holder passed, once the record also had a station's `kept` of that piece from before its capture.

@@ -1,5 +1,7 @@
 # The check excused any pass that an erased satellite missed
 
+**Mechanism.** The check and the tests. **Harm.** Other broken promise.
+
 **Found by** independent review of the check (model-run).
 
 **How it showed.** Until an erased satellite had heard its version of the fleet again, its fault excused a job for any planned pass that the record lacked, and for a crosslink that it had cancelled.

@@ -1,5 +1,7 @@
 # The check rejected a true `orbit_changed` if the hardware came back
 
+**Mechanism.** The check and the tests. **Harm.** Other broken promise.
+
 **Found by** independent testing of the operator's tools (model-run), on simulated records.
 
 **How it showed.** One version took a camera, an antenna or speed from a node, and a later one gave it back. `overfly check` said that the jobs which the first had named were set back without a fault.

@@ -1,5 +1,7 @@
 # The check did not see that an erased satellite had forgotten a contact
 
+**Mechanism.** The check and the tests. **Harm.** Other broken promise.
+
 **Found by.** The swarm, seed 81304824.
 
 **How it showed.** A job was late, and the check said that the fault which its `plan_broken` named had overlapped nothing of the job's.

@@ -1,5 +1,7 @@
 # The check missed the election after a partition
 
+**Mechanism.** The check and the tests. **Harm.** Other broken promise.
+
 **Found by** the swarm, in seeds 250302083, 1050400236 and 441303364.
 
 **How it showed.** It rejected a `delivery_held_up` or an `admission_held_up` that came minutes after a partition had ended.

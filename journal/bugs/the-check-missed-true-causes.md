@@ -1,5 +1,7 @@
 # The check missed three true causes
 
+**Mechanism.** The check and the tests. **Harm.** Other broken promise.
+
 **Found by** the swarm.
 
 **How it showed.** It rejected a `slow_step` in seeds 56200280, 11302942 and 48307144, a `delivery_held_up` in 250302083, and a `room_taken` in 49300740.

@@ -1,5 +1,7 @@
 # The check slowed with each version
 
+**Mechanism.** The check and the tests. **Harm.** Security hole, crash or hang.
+
 **Found by** reading the check, after that of the simulated fortnight had been stopped unfinished. That record is gone, so whether this held it up is not known.
 
 **How it showed.** To judge one lost capture after 51 versions of a fleet of 24, the check set up 5,223 orbits, where there are 75.

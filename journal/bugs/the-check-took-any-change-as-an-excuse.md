@@ -1,5 +1,7 @@
 # The check took a change that cost a job nothing as its excuse
 
+**Mechanism.** The check and the tests. **Harm.** Wrong answer.
+
 **How it showed.** By reading. No run was known to have passed in this way.
 
 **Cause.** After a node had lost any of its hardware, the check accepted every `orbit_changed` about it from a job whose plan had that node. So a slower camera excused a job that only relayed there.

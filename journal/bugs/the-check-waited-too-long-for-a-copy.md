@@ -1,5 +1,7 @@
 # The check waited too long for a second copy
 
+**Mechanism.** The check and the tests. **Harm.** Wrong answer.
+
 **Found by** a review of the code (model-run), as K94.
 
 **How it showed.** A piece could have one holder for six hours if other jobs filled its contacts, and a product for two hours on unlimited lines.

@@ -1,5 +1,7 @@
 # The client misread answers
 
+**Mechanism.** Retries and the API. **Harm.** Other broken promise.
+
 **How it showed.** Four ways.
 
 - With a `--url` that ended in `/console/` or `/v1`, `overfly status` said of a delivered job that it was not found, with exit 4.

@@ -1,5 +1,7 @@
 # The console showed old figures as live, and an unread list as empty
 
+**Mechanism.** The console and reports. **Harm.** Wrong answer.
+
 **Found by.** Independent testing of the console (model-run), as console 1 to 8.
 
 **How it showed.** With its site's etcd stopped, the page said "live" and "Nothing has gone wrong" for over 30 s. Loaded during an outage, it said "No jobs yet". A deleted product kept its picture, an analyst saw no pause, and lost control sites left the pill green.

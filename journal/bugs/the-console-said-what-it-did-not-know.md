@@ -1,5 +1,7 @@
 # The console said what it did not know
 
+**Mechanism.** The console and reports.
+
 **Found by** independent testing of the console (model-run).
 
 | It showed | Cause | Fix |

@@ -1,5 +1,7 @@
 # A variable in the environment sent products to another server
 
+**Mechanism.** The object store and expiry. **Harm.** Lost data.
+
 **How it showed.** With `AWS_ENDPOINT_URL_S3` set, products went to that server, and the sites gave up their copies (outside 1).
 
 **Found by.** Independent testing against public reports and files (model-run).

@@ -1,5 +1,7 @@
 # The token of `endpoints.json` outlived its port
 
+**Mechanism.** Security. **Harm.** Security hole, crash or hang.
+
 **How it showed.** Without `--tls`, `curl` or a sign-in at the console sent the fleet's first token to whoever had taken the port after `overfly up` had ended. That token worked again at the next start.
 
 **Cause.** Sessions protected only Overfly's own clients. Every other program was handed a lasting credential, with nothing to show who listens.

@@ -1,5 +1,7 @@
 # The fleet's description went by a wrong clock
 
+**Mechanism.** Clocks. **Harm.** Wrong answer.
+
 **Found by** reading the calls that [a wrong clock](silent-sites-vouched-for-a-wrong-clock.md) could still reach.
 
 **How it showed.** A site that answered 503 to `/v1/fleet/clock` told its wrong time in `/v1/fleet`, and judged by it which nodes had retired.

@@ -1,5 +1,7 @@
 # The fortnight recorded contacts that were not flown
 
+**Mechanism.** The check and the tests. **Harm.** Other broken promise.
+
 **Found by** running `python -m benchmarks fresh_orbits` to its end on the small fleet.
 
 **How it showed.** The closing check failed, since crosslinks of the first days were faster than their range allowed.

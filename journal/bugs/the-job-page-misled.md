@@ -1,5 +1,7 @@
 # The job page misled
 
+**Mechanism.** The console and reports. **Harm.** Other broken promise.
+
 **How it showed.** With `[ground]`, the console never showed a product's picture at a site that did not hold it, if the line needed over 10 s.
 A download that failed showed nothing. A job that never began had "Data sent", and times of another day had no date.
 

@@ -1,5 +1,7 @@
 # The fleet's load failed a part at once
 
+**Mechanism.** Orders and the catalogue. **Harm.** Other broken promise.
+
 **How it showed.** Desk 6: a part failed for good because other people's jobs had booked the cameras.
 
 **Found by.** Independent testing of the order desk (model-run).

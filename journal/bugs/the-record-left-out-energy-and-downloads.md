@@ -1,5 +1,7 @@
 # The record left out abandoned work and downloads
 
+**Mechanism.** The check and the tests. **Harm.** Wrong answer.
+
 **Found by** a review of the code (model-run), as K98.
 
 **How it showed.** The check could not fault a battery for steps that were given up, or a line for downloads.

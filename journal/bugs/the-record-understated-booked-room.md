@@ -1,5 +1,7 @@
 # The record understated the room that a plan had booked
 
+**Mechanism.** The check and the tests. **Harm.** Other broken promise.
+
 **Found by** the swarm, in seed 1010400431.
 
 **How it showed.** The check rejected a true `room_taken`, saying that the store had room for all that was booked.

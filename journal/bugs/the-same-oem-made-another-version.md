@@ -1,5 +1,7 @@
 # The same OEM made another version
 
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
 **Found by** a review of the manual (model-run), as K26.
 
 **How it showed.** A repeated call changed the fleet again.

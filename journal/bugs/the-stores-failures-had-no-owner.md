@@ -1,5 +1,7 @@
 # Failed reads and deletions raised no alert, and held up all the rest
 
+**Mechanism.** The object store and expiry. **Harm.** Lost data.
+
 **How it showed.** A frozen store hung a download for two minutes, with no alert (storage 9). A store without the bulk call never deleted anything (outside 4). One object that could not be deleted or uploaded stopped all later ones (K55). By reading, an upload could land after its deletion.
 
 **Found by.** Independent testing of storage and against public reports, and a review of the code (all model-run).

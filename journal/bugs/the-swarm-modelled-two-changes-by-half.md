@@ -1,5 +1,7 @@
 # The swarm followed a refit and a skewed clock only by half
 
+**Mechanism.** The check and the tests. **Harm.** Other broken promise.
+
 **Found by.** The swarm, in seeds 81301437 and 100000043301011. Both were faults of the swarm itself.
 
 **How it showed.** A plan was called an over-reservation of a store that a change of the fleet had enlarged. And a station whose clock was ahead logged overruns of its processors, with no fault.

@@ -1,5 +1,7 @@
 # The swarm took one commit for two
 
+**Mechanism.** The check and the tests. **Harm.** Wrong answer.
+
 **Found by.** CI, in seed 100001000000003.
 
 **How it showed.** The invariant `over-reservation` said that a repair was committed to storage that another job held.

@@ -1,5 +1,7 @@
 # The swarm waived promise 5 in seeds with noise or lags
 
+**Mechanism.** The check and the tests. **Harm.** Wrong answer.
+
 **Found by** a review of the code (model-run), as K95.
 
 **How it showed.** Seeds 2000000014 and 1000000014 had no problems, though `overfly check` failed their records.

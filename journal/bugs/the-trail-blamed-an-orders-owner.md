@@ -1,5 +1,7 @@
 # The trail blamed an order's owner
 
+**Mechanism.** The console and reports. **Harm.** Wrong answer.
+
 **How it showed.** When an operator or a teammate cancelled an order, the audit trail said that its owner had cancelled the jobs.
 
 **Found by.** Independent testing of an operator's work (model-run).

@@ -1,5 +1,7 @@
 # Nodes read the user's own GRIB file
 
+**Mechanism.** Schedules and outages. **Harm.** Security hole, crash or hang.
+
 **How it showed.** The file was moved while a fleet was up. An admitted job failed, jobs with a limit on cloud were refused, and a satellite that rebooted never started again.
 A newer file in its place changed the weather without a word.
 

@@ -1,5 +1,7 @@
 # A long error, a nested feature and a plan named `.gz`
 
+**Mechanism.** Custody and second copies. **Harm.** Other broken promise.
+
 **How it showed.** A plug-in's error of 20 MB went into the log whole. A detection with a Feature as its geometry made a product that was no GeoJSON.
 `overfly contacts -o plan.csv.gz` wrote plain text, which `overfly route` could not read.
 

@@ -1,5 +1,7 @@
 # A job's tiles shared their tries
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed.** A scene could not be read for a minute, and each of four tiles failed once. The job was three minutes late, though its own satellite could have been in time.
 
 **Found by.** A tester of an earlier fix, by reading. It was then shown in the simulator.

@@ -1,5 +1,7 @@
 # Too many signs of life
 
+**Mechanism.** Retries and the API. **Harm.** Other broken promise.
+
 **How it showed.** With no fault, Node's `fetch` could never place a STAPI order that tried three days or more. Of eight tokens that it made at once, three or four
 ended in `bad response`, and one of those had been made.
 

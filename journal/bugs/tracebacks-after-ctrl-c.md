@@ -1,5 +1,7 @@
 # Ctrl-C of a busy run printed tracebacks
 
+**Mechanism.** Hosts and input files. **Harm.** Security hole, crash or hang.
+
 **How it showed.** `overfly run` was interrupted while its analysts waited for answers. After "interrupted" it printed a traceback for
 many of them: "coroutine already executing".
 

@@ -1,5 +1,7 @@
 # After a read error, jobs failed or were late for want of another try
 
+**Mechanism.** Retries and the API. **Harm.** Other broken promise.
+
 **How it showed.** In two ways.
 
 1. A scene could not be read for a short while. Five of six jobs were delivered about 20 minutes late, though their own satellites could have been in time.

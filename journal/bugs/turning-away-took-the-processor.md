@@ -1,5 +1,7 @@
 # A client that ignored `Retry-After` delayed everybody
 
+**Mechanism.** Retries and the API. **Harm.** Security hole, crash or hang.
+
 **How it showed** (K67). While 2,000 connections of one analyst asked again at once, the sites gave 13,000 answers of 503 a second. Eight of that
 analyst's jobs were admitted in 25 s, and another analyst waited 2.5 s at the median.
 

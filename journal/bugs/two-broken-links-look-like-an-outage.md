@@ -1,5 +1,7 @@
 # Two broken links look like an outage
 
+**Mechanism.** Blame. **Harm.** Wrong answer.
+
 **Found by** the swarm.
 
 **How it showed.** In seed 50305073, two neighbours of a healthy satellite each missed a contact with it, two seconds apart. It was judged down, and `plan_broken` named a job that used neither link.

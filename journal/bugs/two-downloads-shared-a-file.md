@@ -1,5 +1,7 @@
 # A stalled download spoiled a product that another had verified
 
+**Mechanism.** Retries and the API. **Harm.** Lost data.
+
 **How it showed.** A resumed download stalled, and the same command was run again and succeeded. The first went on, and appended 49 MB to the finished GeoTIFF.
 
 **Found by.** A tester of the clients' tools, on real processes.

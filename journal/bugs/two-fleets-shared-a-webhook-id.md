@@ -1,5 +1,7 @@
 # Two fleets gave their messages the same `webhook-id`
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **Found by** independent testing with public reports and files (model-run), as a lead.
 
 **How it showed.** Two fleets told of jobs with the same key under the same id. A receiver that they share would drop the second as a repeat.

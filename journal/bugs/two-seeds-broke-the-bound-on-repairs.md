@@ -1,5 +1,7 @@
 # Two seeds broke the bound on repairs
 
+**Mechanism.** The check and the tests. **Harm.** Other broken promise.
+
 **Found by** the swarm, as K84.
 
 **How it showed.** In seed 45710135 one job had ten new plans for two faults. In 60710227 one had nine repairs, with variation as the only fault.

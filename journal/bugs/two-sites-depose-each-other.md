@@ -1,5 +1,7 @@
 # Two sites that could not reach each other deposed each other for ever
 
+**Mechanism.** Leaders and shards. **Harm.** Security hole, crash or hang.
+
 **How it showed (C13).** With the link between the leader and one other site cut, the two took turns to lead, every 2.5 s of wall time.
 
 **Found by.** The fault check, by its rule `settles`, in the review at `3e71279`.

@@ -1,5 +1,7 @@
 # A site that died as it was promoted left two dead voters
 
+**Mechanism.** Disks and job records. **Harm.** Security hole, crash or hang.
+
 **How it showed (C19).** A site died for good between the promotion of its new member and the removal of its old one. etcd then had six
 voters, two of them dead, and one reboot of another site stopped all writes.
 

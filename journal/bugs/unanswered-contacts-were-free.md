@@ -1,5 +1,7 @@
 # The check counted no energy for a contact that only one end pointed for
 
+**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+
 **How it showed** (B24). If one end of a crosslink missed or forgot its cancellation, that end pointed and paid. `contacts.csv` had no row, so
 `overfly check` gave its battery too much. The same held for a booked pass of which only the satellite had word.
 

@@ -1,5 +1,7 @@
 # Unconfirmed tries kept their turns
 
+**Mechanism.** Retries and the API. **Harm.** Security hole, crash or hang.
+
 **How it showed.** Behind a round-robin load balancer, 100 threads of one analyst submitted two jobs each. 15 got no answer, and the slowest took 48 s.
 
 **Found by.** A tester of an earlier fix, on real processes.

@@ -1,5 +1,7 @@
 # Ground without data thinned an item's cloud
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed.** One tile was overcast, and the fleet's scenes did not cover the other. All of the product's data was cloud, and its `eo:cloud_cover` was 50.
 
 **Found by.** A tester of an earlier fix, reading the code.

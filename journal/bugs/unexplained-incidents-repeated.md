@@ -1,5 +1,7 @@
 # The same unexplained incidents were logged hundreds of times
 
+**Mechanism.** The console and reports. **Harm.** Other broken promise.
+
 **How it showed.** On an overloaded host, a leader logged the same ended `unexplained` incidents over and over.
 
 **Found by.** A run on real processes. Its log was not kept, so the cause below is the one that a test reproduces.

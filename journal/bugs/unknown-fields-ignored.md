@@ -1,5 +1,7 @@
 # A misspelt field was ignored
 
+**Mechanism.** Hosts and input files. **Harm.** Wrong answer.
+
 **How it showed** (W8). `POST /v1/tokens` with `qouta` made a token with the default quota.
 
 **Found by.** The review at `3e71279`.

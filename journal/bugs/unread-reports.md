@@ -1,5 +1,7 @@
 # A leader that was behind with its reports fell further behind
 
+**Mechanism.** Leaders and shards. **Harm.** Security hole, crash or hang.
+
 **How it showed.** The reference day on real processes, at `c4e6f67` and speed 120, on a host with a load average of 45 to 60. From 09:00 repairs rose from 70 an hour to
 900. From 10:23 no job was delivered for over ten minutes, and then 125 within one. One job was repaired twice while two sites had its product.
 

@@ -1,5 +1,7 @@
 # Unreadable files kept `overfly up` from coming up
 
+**Mechanism.** Hosts and input files. **Harm.** Security hole, crash or hang.
+
 **How it showed.** A bad sector in a cached contact table ended the launcher. With one in every site's database, the sites salvaged and served, but `endpoints.json` was never written.
 
 **Found by.** A tester of [an earlier fix](bad-sector-kept-a-node-down.md), on real processes. Its mender found the last four rows, reading the code.

@@ -1,5 +1,7 @@
 # A scene that could not be read crashed one satellite after another
 
+**Mechanism.** Imaging. **Harm.** Security hole, crash or hang.
+
 **How it showed.** One scene had been cut short in a copy. An order over it crashed nine satellites in turn, and failed with a reason that blamed the last.
 
 **Found by.** A tester of the clients' tools, on real processes.

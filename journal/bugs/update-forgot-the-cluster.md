@@ -1,5 +1,7 @@
 # `cluster update` forgot what the cluster had been
 
+**Mechanism.** Hosts and input files. **Harm.** Security hole, crash or hang.
+
 **How it showed.**
 
 1. With two sites struck from `bundles/fleet.toml` itself, the update succeeded, and 6 of 30 delivered products were then reported lost.

@@ -1,5 +1,7 @@
 # `cluster update` overwrote the only bundles with which jobs could end
 
+**Mechanism.** Hosts and input files. **Harm.** Other broken promise.
+
 **How it showed.** After an update with another fleet while jobs were under way, the sites' hosts refused to start, and asked for the earlier bundles.
 The update had just replaced those. Our own test had passed only because it made a copy first.
 

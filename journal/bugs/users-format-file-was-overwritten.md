@@ -1,5 +1,7 @@
 # A user's file called `format` was overwritten
 
+**Mechanism.** Disks and job records. **Harm.** Security hole, crash or hang.
+
 **How it showed.** A first `overfly up` or `overfly host` wrote over a script of that name in its `--data` folder.
 
 **Found by.** A tester of [an earlier fix](an-empty-format-file-stopped-a-host.md), which caused it, on real processes.

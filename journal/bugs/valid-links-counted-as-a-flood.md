@@ -1,5 +1,7 @@
 # Valid links counted as a flood of handshakes
 
+**Mechanism.** Security. **Harm.** Wrong answer.
+
 **Found by** independent testing of security (model-run).
 
 **How it showed.** Under `--tls`, 70% of the requests of 400 readers of a link timed out, and another analyst at their address waited 8 s.

@@ -1,5 +1,7 @@
 # A try that had waited at the leader was taken for trouble on the ground
 
+**Mechanism.** Blame. **Harm.** Other broken promise.
+
 **How it showed.** Seed 41000105, which is overloaded and has no faults, logged `admission_held_up`.
 
 **Found by.** The swarm, seed 41000105.

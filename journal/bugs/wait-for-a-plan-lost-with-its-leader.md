@@ -1,5 +1,7 @@
 # A job's wait for its first plan was lost with its leader
 
+**Mechanism.** Leaders and shards. **Harm.** Other broken promise.
+
 **How it showed.** A job waited long for a planner, and then the leader stopped. The next leader took the client's next try for the first,
 and admitted a job that was late by the true one. No `failure` named it.
 

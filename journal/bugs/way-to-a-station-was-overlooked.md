@@ -1,5 +1,7 @@
 # A job was refused, as the way to a station was overlooked
 
+**Mechanism.** Planning and repair. **Harm.** Wrong answer.
+
 **How it showed.** One step was far too slow for any satellite. An idle fleet refused the job, since "too few satellites pass over its targets before the deadline".
 With a station *avoided*, the same job was admitted, with over six minutes to spare.
 

@@ -1,5 +1,7 @@
 # Each change of a webhook made every desk read all orders again
 
+**Mechanism.** Orders and the catalogue. **Harm.** Security hole, crash or hang.
+
 **How it showed** (a lead of the stress tests). It was read in the code, and then shown in a test. One analyst could do it without limit, and each
 time all desks' writes that were under way lost their race.
 

@@ -1,5 +1,7 @@
 # Webhook messages overtook each other
 
+**Mechanism.** Orders and the catalogue. **Harm.** Other broken promise.
+
 **How it showed.** Desk 12: eight orders' messages came in no order after their receiver had failed.
 
 **Found by.** Independent testing of the order desk (model-run).

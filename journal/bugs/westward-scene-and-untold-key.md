@@ -1,5 +1,7 @@
 # A mirrored scene was not shown, and an unanswered order did not tell its key
 
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
 **How it showed.** A scene whose columns run westward gave captures without data. And an order without a key that got no answer could not be sent again safely.
 
 **Found by.** A tester of the clients' tools, in a unit run and by reading.

@@ -1,5 +1,7 @@
 # What the check still lets through (open)
 
+**Mechanism.** The check and the tests. **Harm.** Other broken promise.
+
 **Found by** independent review of the check (model-run).
 
 **Healthy sites beside a faulty node (K96).** A failure that excuses a job may also name any control site. A site whose call to the records gets no answer names them all, since a short partition leaves no other trace. A busy host has the same effect with no fault in the record, so a stricter rule would reject true runs of real processes. One named node must still have had a fault that overlapped something of the job's.

@@ -1,5 +1,7 @@
 # Bug: what was shown of things that are gone
 
+**Mechanism.** The console and reports. **Harm.** Wrong answer.
+
 We retired two satellites of a small fleet on real processes, let its jobs expire, and then looked at it as an operator would.
 
 - **Schedules listed passes of retired satellites,** at both ends, so a station would have kept an antenna for them. The contact tables keep a leaving node's

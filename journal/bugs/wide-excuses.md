@@ -1,5 +1,7 @@
 # Excuses that were wider than their causes, and what a second reading found
 
+**Mechanism.** The check and the tests. **Harm.** Wrong answer.
+
 The check gained several excuses together with changing fleets and taken room. Each was held against the contract, with a record that should not pass. Four did pass.
 
 | excuse | it accepted | it now asks for |

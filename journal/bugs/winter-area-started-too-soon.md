@@ -1,5 +1,7 @@
 # In winter, an area started before most of it had daylight
 
+**Mechanism.** Orders and the catalogue. **Harm.** Wrong answer.
+
 **Found by** independent testing of the clients and connectors (model-run).
 
 **How it showed.** An order for two rows of tiles always failed where the Sun was to return within 30 days. With `--not-before` it was admitted.

@@ -1,5 +1,7 @@
 # A wrong clock failed plug-ins, expired pieces, and dated backups, the trail and links
 
+**Mechanism.** Clocks. **Harm.** Wrong answer.
+
 **Found by.** A review of the code (model-run). Simulations showed the first three cases. Independent testing of the core (model-run) showed the last
 on real processes, with a backup that `restore` then refused.
 

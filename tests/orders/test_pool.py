@@ -27,7 +27,7 @@ class Ground:
         self.cells: dict[str, tuple[Job, float]] = {}
         self.cancelled: list[str] = []
         policy = PoolPolicy(repeats=2)
-        self.pool = Pool(policy, datetime(2027, 1, 4, tzinfo=UTC), self)
+        self.pool = Pool(policy, datetime(2027, 1, 4, tzinfo=UTC), self, "ABCDE")
         for _ in range(crowd):
             assert self.order(**terms) == []
 
@@ -66,6 +66,17 @@ def test_cells_cover_just_the_ordered_ground(lat: float, lon: float, count: int,
     ordered = shapely.union_all([ground_of(tile) for tile in tiles])
     assert shapely.symmetric_difference(shapely.union_all(parts), ordered).area < 1e-6 * ordered.area
     assert len(outlines) <= 2 * (count + 2)
+
+
+def test_the_cells_of_one_place_go_to_the_same_sites_and_another_place_gets_others() -> None:
+    ground, beside, far = Ground(), Tile(HERE.lat + 0.3, HERE.lon), Tile(-10.01, 30.02)
+    for _ in range(3):
+        ground.order(far)
+    here, there = {*ground.order(), *ground.order(beside)}, ground.order(far)
+    assert len(here) > 4
+    [ours], [theirs] = ({ground.cells[key][0].sites for key in keys} for keys in (here, there))
+    assert len(ours) == len(theirs) == PoolPolicy().sites
+    assert {*ours, *theirs} == set("ABCDE")
 
 
 def test_orders_that_do_not_overlap_have_their_own_captures() -> None:

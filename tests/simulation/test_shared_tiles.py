@@ -6,6 +6,7 @@ import pytest
 
 from overfly.imaging.camera import tile_bounds
 from overfly.imaging.product import describe
+from overfly.model.calls.principal import FIRST_OPERATOR, Principal, Quota
 from overfly.orders.areas import Tile
 from tests.simulation.pooling import HERE, Crowd
 from tests.simulation.reading import Reading, reader
@@ -27,6 +28,48 @@ def test_overlapping_orders_share_cells_and_each_gets_its_own_ground(tmp_path: P
         across = (ordered.west - shown.west) / wide, (shown.east - ordered.east) / wide
         down = (shown.north - ordered.north) / tall, (ordered.south - shown.south) / tall
         assert all(-1e-6 <= pixels_past < 1 for pixels_past in (*across, *down))
+
+
+def test_no_cell_crosses_a_line_for_an_order_and_its_sites_keep_it(tmp_path: Path) -> None:
+    stage = Crowd(tmp_path, order("a", HERE), order("b", BESIDE, not_before_s=600))
+    stage.keeps_every_promise()
+    [sites] = {frozenset(stage.record(cell).delivery.sites) for cell in stage.cells_of("a")}
+    assert len(sites) == 3
+    for key in "ab":
+        assert {event["step"] for event in stage.all("stored", job=key) if event.get("from")} <= {"mosaic"}
+        assert len({event["node"] for event in stage.all("computed", job=key)}) == 1
+    stage.run(3 * 3600)
+    for cell in stage.cells_of("a"):
+        assert not stage.all("relayed", job=cell)
+        assert all(stage.world.machines[site].core.products.shelf.has(cell) for site in sites)
+
+
+@pytest.mark.parametrize("kind", ["dropout", "reboot"])
+@pytest.mark.parametrize("place", [0, 1, 2])
+def test_cells_do_not_wait_for_one_of_their_sites_that_is_lost(tmp_path: Path, kind: str, place: int) -> None:
+    stage = Crowd(tmp_path, order("a", HERE), order("b", BESIDE))
+    stage.until("computed", job="cell-1", step="ortho")
+    stage.strike(kind, stage.plan("cell-1").sites[place], for_s=4 * 3600)
+    figures = stage.keeps_every_promise().figures
+    assert (stage.record("a").status, stage.record("b").status, figures["late"]) == ("delivered",) * 2 + (0,)
+
+
+@pytest.mark.parametrize(
+    ("sites", "who", "code", "reason"),
+    [
+        (["nowhere"], FIRST_OPERATOR, 422, "`sites` names 'nowhere', which is no control site"),
+        ("all", FIRST_OPERATOR, 422, "`sites`"),
+        (None, Principal("ada", "analyst", quota=Quota()), 409, "no quota counts the copies"),
+    ],
+)
+def test_only_control_sites_can_be_named_and_not_under_a_quota(
+    tmp_path: Path, sites: object, who: Principal, code: int, reason: str
+) -> None:
+    stage = Reading(tmp_path)
+    stage.run(400)
+    job = order("own", HERE) | {"sites": sites or list(stage.world.fleet.sites)}
+    answer = stage.call(lambda core: core.service.submit(job, who))
+    assert answer.code == code and reason in answer.reason
 
 
 def test_a_cell_outlives_the_order_that_first_asked_for_it(tmp_path: Path) -> None:

@@ -31,7 +31,8 @@ class DeskPool:
 
     def __init__(self, ground: GroundControl, on_bug: OnBug) -> None:
         self._ground, self._on_bug, policy = ground, on_bug, ground.fleet.pool
-        self._pool = policy and Pool(policy, ground.fleet.epoch, self)
+        sites = [it.name for it in ground.fleet.stations if it.control and it.processors]
+        self._pool = policy and Pool(policy, ground.fleet.epoch, self, sites)
         self._window, self._tasks = asyncio.Semaphore(WINDOW), set[asyncio.Task[None]]()
 
     async def job_for(self, part: Job, who: Principal, now_s: float) -> Job:

@@ -13,10 +13,12 @@ discards only the cells that it has asked for itself, and no other pool uses tho
 
 import heapq
 import math
-from collections.abc import Awaitable
+from collections import deque
+from collections.abc import Awaitable, Iterable, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime
 from functools import partial
+from itertools import chain
 from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
@@ -72,7 +74,9 @@ class _Share(NamedTuple):
 
 
 class Pool:
-    def __init__(self, policy: PoolPolicy, epoch: datetime, jobs: CellJobs) -> None:
+    def __init__(self, policy: PoolPolicy, epoch: datetime, jobs: CellJobs, sites: Sequence[str]) -> None:
+        """`sites` are those that can merge."""
+        self._sites = deque(sites)
         self._policy, self._epoch, self._jobs = policy, epoch, jobs
         self._crowds = Crowds(policy)
         self._open: dict[Cell, list[_Booking]] = {}
@@ -159,6 +163,7 @@ class Pool:
         if deadline_s <= 0:
             return None
         like = Job("", (), order.priority, deadline_s, math.ceil(cells_start_s - now_s) + 1)
+        like = replace(like, sites=self._sites_near(next(iter(outlines)), found.values()))
         used = [it or self._book(cell, offer, like) for cell, it in found.items()]
         for booking in used:
             booking.users.add(order.key)
@@ -168,6 +173,14 @@ class Pool:
         )
         heapq.heappush(self._by_due, (share.kept_until_s, order.key))
         return share
+
+    def _sites_near(self, cell: Cell, found: Iterable[_Booking | None]) -> tuple[str, ...]:
+        """Return where an order's new cells go: to where its other cells, or any nearby, do. New places take turns."""
+        nearby = (it for other in cell.around(self._policy.reach_cells) for it in self._open.get(other, ()))
+        if like := next(filter(None, chain(found, nearby)), None):
+            return like.job.sites
+        self._sites.rotate(self._policy.sites)
+        return tuple(self._sites)[: self._policy.sites]
 
     def _book(self, cell: Cell, offer: Wish, like: Job) -> _Booking:
         self._count += 1

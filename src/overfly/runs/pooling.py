@@ -63,7 +63,7 @@ class Pooling:
         self.caller = Caller(clock, transport, fleet.sites, record.cell_history, seed + 1)
         taken = {key_of(line.job) for line in workload}
         self._keys = (key for number in count(1) if (key := f"cell-{number}") not in taken)
-        self._pool = Pool(fleet.policy.pool, fleet.epoch, self)
+        self._pool = Pool(fleet.policy.pool, fleet.epoch, self, fleet.merging_sites)
         self._placed: dict[str, _Placed] = {}
         self._turns: dict[str, Future[Answer | None]] = {}
         self._cells: dict[str, Submission] = {}

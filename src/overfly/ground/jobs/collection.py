@@ -74,6 +74,15 @@ class Collection:
         reports = self._holders.stations.values()
         return product_at_two(r for r in reports if self._state.has_run_since(r.station, r.at_s))
 
+    def awaits_a_site(self, product: Delivery, plan: Plan, due_s: float) -> bool:
+        """Return whether a product that two sites have is still on time on its way to another that the job has named.
+
+        The job's end would stop that, and its readers' plans count on it. No site is waited for beyond its slots.
+        """
+        state, awaited = self._state, set(plan.sites).difference(product.sites)
+        is_on_time = state.now_s <= plan.delivery_s + ON_TIME_S < due_s
+        return len(plan.sites) > 2 and is_on_time and any(map(state.membership.hears, awaited))
+
     def sites_to_name(self, holders: tuple[str, ...]) -> tuple[str, ...]:
         """Return the sites at which a product is to stay, whatever its key says. It has been delivered to `holders`.
 
@@ -155,7 +164,7 @@ class Collection:
         sites = tuple(sorted(preferred, key=lambda site: site in self._unable)[:2])
         if self.phase is Phase.GAINING or (_has_first_slots(plan) and state.now_s <= plan.delivery_s):
             attempts = {output for output, _ in self._holders.product_pieces()}
-            is_on_plan = set(sites) == set(plan.sites) and attempts == {plan.tasks[-1].output}
+            is_on_plan = set(sites) <= set(plan.sites) and attempts == {plan.tasks[-1].output}
             return () if is_on_plan and state.now_s <= plan.delivery_s + ON_TIME_S else sites
         others = [site for site in preferred if site not in (*sites, state.site)]
         turn = int((state.now_s - self._gained_s) / self._patience_s(Phase.GAINING, plan)) - 2

@@ -370,7 +370,10 @@ class JobController:
         self._setbacks.notice_wait_on_ground(self.live, is_on_ground=is_on_ground)
         self._setbacks.review_suspects(self.live)
         self._supplies.review(self.live)
-        if self._may_deliver and (product := self._collection.delivery()):
+        product = self._collection.delivery() if self._may_deliver else None
+        if product and (
+            self._is_cancelled or not self._collection.awaits_a_site(product, plan, self.record.due_s)
+        ):
             sites = self._collection.sites_to_name(product.sites)
             self._end(
                 replace(self.record, status="delivered", delivery=replace(product, sites=sites)),

@@ -5,6 +5,7 @@ A site deletes its copy only when `product_copies` sites that come before it hav
 good. So no two sites can each count on the other, the first holders never delete, and no wrong view costs a copy.
 
 A lower `product_copies` deletes nothing, since a disk remembers the highest number that it has been run with.
+Nor does any site to which the product was delivered, since plans count on reading it there.
 """
 
 from contextlib import suppress
@@ -73,7 +74,8 @@ class Surplus:
             self._keys[key] = None
 
     def _is_usual_site(self, key: str, delivery: Delivery) -> bool:
-        return self._host.name in self._membership.all_sites(key, delivery.sites)[: self._most_copies]
+        copies = max(self._most_copies, len(delivery.sites))
+        return self._host.name in self._membership.all_sites(key, delivery.sites)[:copies]
 
     async def _review(self, key: str) -> None:
         record = await self._registry.record(key)

@@ -75,6 +75,8 @@ class Sources:
 
     async def resolve(self, job: Job, who: Principal) -> Job | Refusal:
         """Return `job` with what its `product` steps stand for, or why `who` cannot have that. Nothing is held."""
+        if job.sites and who.quota:
+            return Refusal(BadInput("job: no quota counts the copies at further `sites`; remove that"))
         if not job.product_steps:
             return job
         records = await self._records(_keys_of(job))
@@ -218,7 +220,8 @@ class Sources:
             return replace(source, no_product=_no_product(record))
         usual = state.membership.usual_sites(key, record.delivery.sites)
         sites = [site for site in usual if site in record.delivery.sites] or usual
-        surely = [site for site in sites if state.has_run_since(site, record.ended_s)]
+        further = (site for site in record.delivery.sites if site not in sites)
+        surely = [site for site in (*sites, *further) if state.has_run_since(site, record.ended_s)]
         return replace(source, ready_s=record.ended_s, sites=tuple(surely or sites), is_delivered=True)
 
     # A new term

@@ -632,6 +632,11 @@ class Fleet(Struct, frozen=True, dict=True):
         return tuple(s.name for s in self.stations if s.control)
 
     @property
+    def merging_sites(self) -> tuple[str, ...]:
+        """The control sites that have processors, and so can read a product where it lies."""
+        return tuple(s.name for s in self.stations if s.control and s.processors)
+
+    @property
     def margin_s(self) -> float:
         """The time assumed for a contact's opening and closing guards when the contact plan and piece size are chosen.
 

@@ -100,6 +100,8 @@ class Job(Extensible, frozen=True, dict=True):
     """The `datetime` of a STAPI order. Its `not_before_s` and `deadline_s` follow from that anew at each try."""
     preview: bool = False
     """Whether a small picture of each capture comes down at once."""
+    sites: tuple[str, ...] = ()
+    """The control sites at which the product is wanted, since the jobs that read it are to run there."""
 
     @cached_property
     def step(self) -> dict[str, Step]:

@@ -92,6 +92,13 @@ class _JobJson(Table, frozen=True):
     """What happens when a tile has been too cloudy, and cannot be captured again in time."""
     preview: bool = False
     """Whether a small picture of each capture comes down at once. Jobs that differ only in this are the same job."""
+    sites: Annotated[
+        tuple[_Name, ...], Meta(max_length=MAX_STEPS, description="a list of control sites")
+    ] = ()
+    """With `[ground]`, the control sites that are to get the product, so that other jobs can read it there.
+
+    It still goes to two sites at least, and not to one that is down. A token with a quota cannot choose.
+    """
 
     def __post_init__(self) -> None:
         if not is_name(self.key):
@@ -209,6 +216,7 @@ class _OperationJson(Table, frozen=True):
 def parse_job(raw: object, fleet: Fleet) -> Job:
     """Validate the decoded JSON `raw` and return it as a `Job`. Raise `InputError` if anything in it is invalid."""
     job = _parse_form(raw, fleet)
+    _check_sites(job, fleet)
     for step in job.product_steps:
         _check_product_step(job, step, fleet)
     if job.product_steps:
@@ -260,7 +268,7 @@ def _parse_form(raw: object, fleet: Fleet | None) -> Job:
         if steps.setdefault(step.id, step) is not step:
             raise InputError(f"steps[{position}]: `id` {step.id!r} is repeated; give each step its own")
     terms = job.priority, job.deadline_s, job.not_before_s, job.start, job.if_cloudy
-    return Job(job.key, _in_order(steps), *terms, preview=job.preview)
+    return Job(job.key, _in_order(steps), *terms, preview=job.preview, sites=tuple(sorted(set(job.sites))))
 
 
 def key_of(raw: object) -> str | None:
@@ -279,6 +287,7 @@ def job_to_json(job: Job) -> dict[str, object]:
         **({} if job.start == "now" else {"start": job.start}),
         **({} if job.if_cloudy == "fail" else {"if_cloudy": job.if_cloudy}),
         **({"preview": True} if job.preview else {}),
+        **({"sites": sorted(job.sites)} if job.sites else {}),
         "steps": [_step_to_json(step) for step in job.steps],
     }
 
@@ -380,6 +389,18 @@ def _parse_window(raw: tuple[str, str], place: str) -> tuple[datetime, datetime]
     if opens >= closes:
         raise InputError(f"{place}: `window` must end after it begins; give the earlier time first")
     return opens, closes
+
+
+def _check_sites(job: Job, fleet: Fleet) -> None:
+    if job.sites and fleet.ground is None:
+        raise InputError(
+            "job: only a fleet with `[ground]` plans a product's way to its `sites`; remove that"
+        )
+    for name in job.sites:
+        if name not in fleet.sites:
+            raise InputError(
+                f"job: `sites` names {shown(name)}, which is no control site; {suggestion(name, fleet.sites)}"
+            )
 
 
 def _check_product_step(job: Job, step: Step, fleet: Fleet) -> None:

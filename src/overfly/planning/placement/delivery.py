@@ -2,10 +2,13 @@
 
 Where the lines between stations are not limited, that is any station, since the stations then pass it on by themselves.
 Otherwise the plan books its way to two sites, which it chooses one after the other. A site that makes the product, or
-has most of it, is one. The other is the site that is best to reach, over a line or by a second pass.
+has most of it, is one. The other is the site that is best to reach, over a line or by a second pass. A job that
+names its sites has its product brought to each of those that the plan may use.
 """
 
 from collections.abc import Iterator
+
+import numpy as np
 
 from overfly.model.jobs.artifact import Artifact, Holders
 from overfly.planning.placement.draft import Draft
@@ -26,9 +29,12 @@ def deliver(draft: Draft, by_s: int) -> int:
     if not problem.stations.lanes:
         down_s = draft.bring(product, problem.ground, 0, by_s)
         return down_s - problem.hop_guard_s if down_s < NEVER else NEVER
-    while len(sites := draft.brought_to(product)) < 2:
+    is_site, index = problem.stations.is_site, problem.fleet.index
+    wanted = {index[name] for name in draft.graph.job.sites if is_site[index[name]]}
+    while len(sites := draft.brought_to(product)) < 2 or not wanted <= sites.keys():
         artifact = draft.artifact(product)
-        if (site := _next_site(draft, artifact, list(sites), by_s)) is None:
+        choices = wanted - sites.keys() or set(is_site.nonzero()[0].tolist()) - sites.keys()
+        if (site := _next_site(draft, artifact, sorted(choices), by_s)) is None:
             return NEVER
         here_s = max(holders.get(site, 0) for holders in artifact.holders)
         for pieces, holders in _runs(artifact, site):
@@ -41,11 +47,11 @@ def deliver(draft: Draft, by_s: int) -> int:
     return max(sites.values()) - problem.hop_guard_s
 
 
-def _next_site(draft: Draft, product: Artifact, chosen: list[int], by_s: int) -> int | None:
-    """Return the best site for one more copy of the product, or None if no other can be reached by `by_s`."""
-    tier, problem, is_site = draft.tier, draft.problem, draft.problem.stations.is_site.copy()
-    is_site[chosen] = False
-    missing = {site: len(product.missing_at(site)) for site in is_site.nonzero()[0].tolist()}
+def _next_site(draft: Draft, product: Artifact, choices: list[int], by_s: int) -> int | None:
+    """Return the best of `choices` for one more copy of the product, or None if none can be reached by `by_s`."""
+    tier, problem, is_site = draft.tier, draft.problem, np.zeros_like(draft.problem.stations.is_site)
+    is_site[choices] = True
+    missing = {site: len(product.missing_at(site)) for site in choices}
     if not missing:
         return None
     if missing[fullest := min(missing, key=missing.__getitem__)] <= product.piece_count / 2:

@@ -1,8 +1,9 @@
 """Chooses where and when other jobs' products are taken, before the search places the steps that read them.
 
-A product lies at two sites, and taking it at the one that runs those steps saves its time on the lines. So the site
-with processors that has most of the job's inputs takes all that it has, and the search is left to route the rest. To
-the search, each is then data that exists already, as in a repair.
+A product lies at two sites or more, and taking it at the one that runs those steps saves its time on the lines. So the
+site with processors that has most of the job's inputs takes all that it has, and the search is left to route the rest.
+Of several such sites, it is the one that would be done first. To the search, each input is then data that exists
+already, as in a repair.
 """
 
 import math
@@ -13,6 +14,8 @@ from overfly.model.jobs.job import Step
 from overfly.model.jobs.plan import Task
 from overfly.planning.problem.job_graph import Taking, Work
 from overfly.planning.problem.problem import Problem
+from overfly.resources.kinds import LINE_OUT, PROCESSOR
+from overfly.resources.timelines import NEVER, first_gap_among
 
 
 def with_takings(problem: Problem, work: Work) -> Work | None:
@@ -25,9 +28,16 @@ def with_takings(problem: Problem, work: Work) -> Work | None:
     held_mb, processors = Counter[int](), problem.stations.processors
     for step in steps:
         held_mb.update(dict.fromkeys(choices[step.id], math.ceil(step.size_mb)))
+    done_s = {
+        site: _done_s(problem, work, site, max(_ready_s(problem, step, site) for step in steps))
+        for site in held_mb
+        if processors[site]
+    }
     takings = {}
     for step in steps:
-        site = max(choices[step.id], key=lambda site: (processors[site] > 0, held_mb[site]))
+        site = max(
+            choices[step.id], key=lambda site: (processors[site] > 0, held_mb[site], -done_s.get(site, 0))
+        )
         takings[step.id] = Taking(site, _ready_s(problem, step, site))
     taken = {step: problem.graph.artifacts[step].made_at(*taking) for step, taking in takings.items()}
     return replace(
@@ -37,6 +47,20 @@ def with_takings(problem: Problem, work: Work) -> Work | None:
         lasting=work.lasting | taken,
         takings=takings,
     )
+
+
+def _done_s(problem: Problem, work: Work, site: int, from_s: int) -> int:
+    """Return about when a site that has all inputs at `from_s` could have merged them, and sent the product on."""
+    graph, stations, ledger = problem.graph, problem.stations, problem.ledger
+    slots = [(PROCESSOR, graph.slot_at(step, problem.speedup(site))) for step in work.merge]
+    batches_mb = problem.batches_mb([graph.job.product])[:: stations.lanes]
+    slots += ((LINE_OUT, math.ceil(size_mb / stations.lane_mb_per_s)) for size_mb in batches_mb)
+    for kind, slot_s in slots:
+        units = ledger.resources.first.item(kind, site), ledger.resources.count.item(kind, site)
+        from_s = first_gap_among(ledger.timelines.busy, *units, from_s, slot_s, problem.last_s)[1] + slot_s
+        if from_s >= NEVER:
+            return NEVER
+    return from_s
 
 
 def _sites(problem: Problem, step: Step) -> list[int]:

@@ -103,6 +103,13 @@ def test_a_capture_out_of_sight(draft: Draft, change: dict[str, float], saying: 
     draft.breaks(Rule.CAPTURE, saying, also=(Rule.PRODUCT_BYTES,))
 
 
+def test_a_capture_by_another_satellite_than_the_one_that_it_names(draft: Draft) -> None:
+    draft.job["steps"][0]["satellite"] = CAMERA
+    draft.passes()
+    draft.job["steps"][0]["satellite"] = WORKER
+    draft.breaks(Rule.CAPTURE, f"was to be taken by {WORKER}")
+
+
 def test_a_capture_in_the_dark(draft: Draft) -> None:
     draft.job["steps"][0]["min_sun_elevation_deg"] = -12
     draft.passes()

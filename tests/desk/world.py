@@ -92,7 +92,7 @@ class World:
             return cuts_for(asked)
 
         tokens, worker = SimpleNamespace(holders=holders), SimpleNamespace(first_period=period, cut=cut)
-        return Desk(site, books, self, tokens, worker)  # type: ignore[arg-type]
+        return Desk(site, books, self, tokens, worker, None)  # type: ignore[arg-type]
 
     def stop(self, *sites: str) -> None:
         """These desks can reach the records no more, but what they have sent may still arrive."""

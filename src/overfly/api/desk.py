@@ -6,7 +6,15 @@ from overfly.api.replies import as_json
 
 DOCS = "/docs/orders"
 CATALOGUE, CATALOGUE_DOCS = "/stac", "/docs/stac"
-_PREFIXES = ("/v1/order", "/v1/standing-orders", "/v1/webhook", CATALOGUE, DOCS, CATALOGUE_DOCS)
+_PREFIXES = (
+    "/v1/order",
+    "/v1/opportunities",
+    "/v1/standing-orders",
+    "/v1/webhook",
+    CATALOGUE,
+    DOCS,
+    CATALOGUE_DOCS,
+)
 _NO_DESK = (
     "this fleet has no order desk; `overfly up` and `overfly host` start one, and `overfly run` does not"
 )

@@ -183,6 +183,8 @@ def _check_geometry(audit: Audit, captures: list[_Capture]) -> None:
     for i, (event, step, camera) in enumerate(captures):
         if not beside_km[i] <= (camera.frame_km - _TILE_KM) / 2 + _AIM_KM:
             wrong = f"lies {beside_km[i]:.2f} km from its aim, outside a frame of {camera.frame_km:g} km"
+        elif step.satellite not in ("", event.node):
+            wrong = f"was to be taken by {step.satellite}"
         elif not zenith_deg[i] < 90:
             wrong = "has its target on the far side of the Earth"
         elif off_nadir_deg[i] > camera.max_off_nadir_deg:

@@ -22,6 +22,7 @@ from overfly.cli import (
     jobs,
     keys,
     op,
+    opportunities,
     orbits,
     order,
     orders,
@@ -88,7 +89,7 @@ _add(app, demo.demo, first_files.init, first_files.examples, panel=_RUNNING)
 _add(app, fleet.up, fleet.run, fleet.simulate, fleet.check, panel=_RUNNING)
 _add(app, study.study, export.export, panel=_RUNNING)
 _add(app, backups.backup, backups.restore, backups.accept_loss, backups.reclaim, panel=_RUNNING)
-_add(app, order.order, jobs.submit, jobs.list_jobs, keys.status, panel=_ORDERING)
+_add(app, opportunities.opportunities, order.order, jobs.submit, jobs.list_jobs, keys.status, panel=_ORDERING)
 _add(
     app,
     keys.wait,

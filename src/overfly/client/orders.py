@@ -22,10 +22,13 @@ from overfly.model.errors import Gone, InputError, NoAnswer
 from overfly.model.inputs.own_files import is_foreign
 from overfly.model.jobs.job_format import product_file
 from overfly.model.timeouts import HUNG_WALL_S
+from overfly.orders.opportunity import Opportunities
 from overfly.orders.order import (
     MAX_PER_PAGE,
     SIDECARS,
+    USUAL_OPPORTUNITIES,
     AreaFile,
+    OpportunityRequest,
     Order,
     OrderPage,
     OrderQuote,
@@ -80,6 +83,24 @@ class OrderCalls(ProductCalls):
         )
         body = msgspec.json.encode(_request(recipe, area, terms, width_km, resolution_m) | timing)
         return decoded(OrderQuote, self._call("POST", "/v1/order-quotes", body, read_s=2 * HUNG_WALL_S))
+
+    def opportunities(
+        self,
+        area: object,
+        terms: Terms = DEFAULT_TERMS,
+        *,
+        width_km: float | None = None,
+        limit: int = USUAL_OPPORTUNITIES,
+    ) -> Opportunities:
+        """List when an area can next be seen, within the light, window and angle of `terms`. Nothing is reserved.
+
+        To order one, give its `id` as the terms' `opportunity`.
+        """
+        fields = {
+            name: it for name, it in asdict(terms).items() if name in OpportunityRequest.__struct_fields__
+        }
+        body = msgspec.json.encode(fields | area_field(area) | {"width_km": width_km, "limit": limit})
+        return decoded(Opportunities, self._call("POST", "/v1/opportunities", body, read_s=2 * HUNG_WALL_S))
 
     def order_status(self, key: str) -> Order:
         return self._ask(Order, "GET", _at(_ORDERS, key))

@@ -8,6 +8,7 @@ of changes and submits ordinary jobs in their owners' names.
     series.py    the baseline of a standing `change`, and which of its products can be compared
     clerk.py     the one desk at a time that submits jobs and opens periods
     desk_pool.py serves parts that crowd a place from shared tiles
+    lookout.py   lists when an area can be seen
     courier.py   delivers one webhook's messages
     routes/      the HTTP calls, which any desk answers
 """

@@ -21,7 +21,7 @@ from overfly.desk.clerk import Clerk
 from overfly.desk.courier import post
 from overfly.desk.desk import Desk
 from overfly.desk.failures import contained
-from overfly.desk.routes import new_change, orders, standing, webhooks
+from overfly.desk.routes import new_change, opportunities, orders, standing, webhooks
 from overfly.model.errors import Unavailable
 from overfly.model.timeouts import BEAT_WALL_S, SILENT_WALL_S
 
@@ -31,12 +31,13 @@ An order's parts are jobs in the [native API](/docs), which serves their product
 
 
 def make_app(desk: Desk) -> ASGIApp:
-    calls = orders.CALLS | new_change.CALLS | standing.CALLS | webhooks.CALLS
+    calls = orders.CALLS | opportunities.CALLS | new_change.CALLS | standing.CALLS | webhooks.CALLS
     app = with_calls(
         offline_app("Overfly: the order desk", _INTRODUCTION, DOCS, f"{DOCS}/openapi.json"), calls
     )
     for routes in (
         orders.order_routes,
+        opportunities.opportunity_routes,
         new_change.new_change_routes,
         standing.standing_routes,
         webhooks.webhook_routes,

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from overfly.desk.books import Books
 from overfly.desk.ground_control import GroundControl
+from overfly.desk.lookout import Lookout
 from overfly.desk.worker import Worker
 from overfly.model.calls.principal import FIRST_OPERATOR, Principal
 from overfly.security.tokens import Tokens
@@ -16,6 +17,7 @@ class Desk:
     ground: GroundControl
     tokens: Tokens
     worker: Worker
+    lookout: Lookout
 
     async def acting_for(self, owner: str, name: str | None = None) -> Principal | None:
         """Return the rights that an owner has now, or None if no token of theirs may order, or none with `name`."""

@@ -99,10 +99,19 @@ class Sky:
         """
         end_s = max(start_s, end_s)
         if not self._almanac.versions:
-            return self._access_windows(targets, start_s, end_s)
-        spans_s = _cut_at((version.from_s for version in self._almanac.with_nodes), start_s, end_s)
-        parts = [part for span_s in spans_s for part in self._by_layer(targets, *span_s)]
-        return [_merged(list(of_target)) for of_target in zip(*parts, strict=True)]
+            found = self._access_windows(targets, start_s, end_s)
+        else:
+            spans_s = _cut_at((version.from_s for version in self._almanac.with_nodes), start_s, end_s)
+            parts = [part for span_s in spans_s for part in self._by_layer(targets, *span_s)]
+            found = [_merged(list(of_target)) for of_target in zip(*parts, strict=True)]
+        return [
+            self._only_of(target.satellite, its) if target.satellite else its
+            for target, its in zip(targets, found, strict=False)
+        ]
+
+    def _only_of(self, satellite: str, found: AccessWindows) -> AccessWindows:
+        kept = found.satellite == self._almanac.roster(self._fleet).index.get(satellite, -1)
+        return AccessWindows(found.satellite[kept], found.start_s[kept], found.end_s[kept])
 
     def _by_layer(
         self, targets: Sequence[Step], start_s: float, end_s: float

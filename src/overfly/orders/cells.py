@@ -111,6 +111,7 @@ def shape_of(order: Job) -> Shape | None:
         and all(step.op in BUILT_IN_OPS for step in later[:-1])
         and len(terms) == 1
         and captures[0].max_cloud_percent is None
+        and not captures[0].satellite
         and all(abs(it.lat) <= MAX_LAT_DEG for it in captures)
         and max(union([window_of(it) for it in captures]).sides_deg) * KM_PER_DEG <= MAX_ACROSS_KM
     )

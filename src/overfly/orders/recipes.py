@@ -18,6 +18,7 @@ from overfly.model.inputs.fields import Latitude, Longitude, shown, suggestion
 from overfly.model.inputs.parameters import Parameters, Value, arguments_of, parameters_of
 from overfly.model.jobs.job import CAPTURE, CLOUD_MASK, DOWNLINK, MOSAIC, IfCloudy, Job, PastTime, Start, Step
 from overfly.model.jobs.job_format import DAYLIGHT_DEG, DEFAULT_DEADLINE_S
+from overfly.orders.opportunity import NamedOverflight
 
 if TYPE_CHECKING:
     from overfly.orders.areas import Tile
@@ -99,6 +100,17 @@ class Terms(Extensible, frozen=True, kw_only=True):
     """An earlier product's captures, if their times differ. `baseline_s` then holds only where there is none."""
     parameters: dict[str, dict[str, Value]] = {}
     """Values for the steps' parameters, by operation and name, such as `{"ships": {"contrast": 20}}`."""
+    opportunity: str | None = None
+    """The `id` of an opportunity. Only its satellite then captures, and only in that overflight."""
+
+    def within_opportunity(self) -> "Terms":
+        """Return these terms with the window and the steepest view of their `opportunity`, if they name one."""
+        if self.opportunity is None:
+            return self
+        if self.window not in (None, (named := NamedOverflight.of(self.opportunity)).window):
+            raise InputError("opportunity: has its own times; give either that or a window")
+        limits_deg = (it for it in (self.max_off_nadir_deg, named.max_off_nadir_deg) if it is not None)
+        return replace(self, window=named.window, max_off_nadir_deg=min(limits_deg, default=None))
 
     def since(self, tiles: Sequence[BaselineTile]) -> "Terms":
         """Return these terms for a `change` that is measured from the product with these captures."""
@@ -154,12 +166,13 @@ def job_over(tiles: Iterable["Tile"], recipe: str, terms: Terms, each_tile: Cont
     """Return the job for a recipe and a list of tiles. `each_tile` is as for `recipe_named`."""
     made = recipe_named(recipe, each_tile)
     parameters = _by_step(recipe, terms.parameters)
-    steps, ends = [], []
+    terms, steps, ends = terms.within_opportunity(), [], []
     capture = Step(
         "",
         CAPTURE,
         min_sun_elevation_deg=terms.min_sun_elevation_deg,
         window=terms.window,
+        satellite=NamedOverflight.of(terms.opportunity).satellite if terms.opportunity else "",
         max_off_nadir_deg=terms.max_off_nadir_deg,
         max_cloud_percent=terms.max_cloud_percent,
         before_baseline=terms.before_baseline,

@@ -93,7 +93,11 @@ def no_access(capture: Step, request: PlanRequest, epoch: datetime, last_s: floa
     if opens_s > max(last_s, request.due_s):
         return WindowAfterDeadline(capture.id, date(request.due_s))
     return NoAccess(
-        capture.id, capture.min_sun_elevation_deg, capture.max_off_nadir_deg, bool(capture.window)
+        capture.id,
+        capture.min_sun_elevation_deg,
+        capture.max_off_nadir_deg,
+        bool(capture.window),
+        capture.satellite,
     )
 
 

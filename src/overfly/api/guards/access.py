@@ -35,7 +35,7 @@ STAPI = "/v1/stapi"
 ON_TOKEN = "on token"
 """The ASGI scope key of the server's callback, which is told the caller's name once a token or link is verified."""
 
-_READS_BY_POST = ("/v1/quotes", "/v1/order-quotes", f"{CATALOGUE}/search")
+_READS_BY_POST = ("/v1/quotes", "/v1/order-quotes", "/v1/opportunities", f"{CATALOGUE}/search")
 _HOW = "send the token from endpoints.json as 'Authorization: Bearer <token>'"
 UNSURE = "this site cannot read the tokens just now; ask again, here or at another site"
 _HELD_UP = "this request was held up here for so long that it may have been given up; ask again"

@@ -124,7 +124,9 @@ async def _up_to_date(desk: Desk, key: str, request: Request) -> tuple[StandingO
 
 
 def _read(fields: dict[str, object]) -> StandingRequest:
-    if (asked := requests.read_as(StandingRequest, fields)).window:
+    if (asked := requests.read_as(StandingRequest, fields)).opportunity is not None:
+        raise InputError("opportunity: comes only once, so a standing order cannot name one; leave it out")
+    if asked.window:
         raise InputError("window: each period of a standing order is its own; leave it out")
     try:
         _ = asked.starts and asked.starts.astimezone(UTC)

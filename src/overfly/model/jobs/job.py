@@ -74,6 +74,8 @@ class Step(Extensible, frozen=True, omit_defaults=True, gc=False):
     """That job's era, and the kind of its product. Admission fills in these two, and `size_mb`."""
     parameters: Parameters = ()
     """What a plug-in is given in place of the fleet file's defaults."""
+    satellite: str = ""
+    """The only satellite that may take a capture, if not any."""
 
     @property
     def source(self) -> JobId:

@@ -143,6 +143,8 @@ class _CaptureJson(Table, frozen=True):
     """The mission time, which may be negative, with which `change` compares this capture."""
     before_baseline: bool = False
     """Whether `change` goes back from `baseline_s` by a month or a scene, as it otherwise does from the capture."""
+    satellite: Annotated[str, Meta(max_length=200)] = ""
+    """The only satellite that may take it. Without this, any may."""
     inputs: Annotated[tuple[object, ...], Meta(description="left out")] = ()
     """A capture has none."""
 
@@ -525,11 +527,8 @@ def _step_to_json(step: Step) -> dict[str, object]:
     )
     numbers = {name: float(value) for name in names if (value := getattr(step, name)) is not None}
     window = {"window": [time.isoformat() for time in step.window]} if step.window else {}
-    given = {
-        name: value
-        for name, value in (("outline", rings), ("before_baseline", step.before_baseline))
-        if value
-    }
+    optional = {"outline": rings, "before_baseline": step.before_baseline, "satellite": step.satellite}
+    given = {name: value for name, value in optional.items() if value}
     return {"id": step.id, "op": step.op, **numbers, **window, **given}
 
 

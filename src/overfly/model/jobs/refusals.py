@@ -85,6 +85,8 @@ class NoAccess(Message, frozen=True):
     min_sun_elevation_deg: float | None
     max_off_nadir_deg: float | None
     has_window: bool
+    satellite: str = ""
+    """The only one that may take it, if the capture names one."""
 
 
 class WindowOver(Message, frozen=True):
@@ -379,10 +381,15 @@ def _sentence(cause: Cause) -> str:
     match cause:
         case Obstacle():
             return _SENTENCES[cause]
-        case NoAccess(capture, light, view, has_window):
+        case NoAccess(capture, light, view, has_window, satellite):
             terms = "" if light is None else f" in daylight (the sun {light:g} degrees high)"
             terms += "" if view is None else f" at most {view:g} degrees off nadir"
             terms += " within its window and" if has_window else ""
+            if satellite:
+                return (
+                    f"no satellite named {satellite!r} can be commanded in time to image '{capture}'{terms} before the "
+                    "deadline; take a later one from `overfly opportunities`, with all of the area in view"
+                )
             return f"no satellite can be commanded in time to image '{capture}'{terms} before the deadline"
         case WindowOver(capture, earliest):
             return (

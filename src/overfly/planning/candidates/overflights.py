@@ -34,32 +34,39 @@ class Overflights(NamedTuple):
     """The latest end of a capture, indexed by overflight and tile."""
 
 
-class Scene:
-    """A group of a job's tiles that lie close together, and their access windows, which are computed on demand."""
+class OverflightSearch:
+    """The access windows of some captures, which are computed on demand."""
 
     def __init__(
-        self, sky: Sky, problem: Problem, pipelines: list[TilePipeline], spans_s: Floats | None = None
+        self,
+        sky: Sky,
+        captures: list[Step],
+        from_s: int,
+        commanded_s: Ints,
+        capture_s: Ints,
+        guard_s: float,
+        spans_s: Floats | None = None,
     ) -> None:
-        """If `spans_s` is given, only the access windows within its rows of (start_s, end_s) count."""
-        self.pipelines = pipelines
-        self._sky, self._problem, self._spans_s = sky, problem, spans_s
-        cloudy_s = max(problem.request.cloudy_s.get(pipeline.capture.id, -math.inf) for pipeline in pipelines)
-        from_s = problem.request.start_s if spans_s is None else spans_s[0, 0]
-        self._from_s = math.ceil(max(problem.now_s, from_s, cloudy_s + problem.policy.cloud.min_gap_s))
-        self._known_s = self._from_s
+        """For each satellite, `commanded_s` has its earliest capture and `capture_s` the time that one takes.
+
+        Each window ends `guard_s` early. If `spans_s` is given, only those within its rows of (start_s, end_s) count.
+        """
+        self._sky, self._captures, self._spans_s = sky, captures, spans_s
+        self._commanded_s, self._capture_s, self._guard_s = commanded_s, capture_s, guard_s
+        self._from_s = self._known_s = from_s
         self._windows = np.empty((4, 0), np.int64)
         """The access windows found so far, one in each column. The rows are satellite, start, end and tile."""
         self.open_s: tuple[int, int] | None = None
         """If this is set, only overflights that reach into this span are offered, and none beyond those asked for."""
 
     def first_windows_s(self, captures: Set[str], span_s: int, limit_s: int) -> dict[str, int]:
-        """Return when the first access window starts for each of the scene's tiles whose capture is in `captures`.
+        """Return when the first access window starts for each tile whose capture is in `captures`.
 
         The time is NEVER for a tile that has none by `limit_s`. Windows are computed `span_s` ahead at first, and that
         is doubled until each of those tiles has one.
         """
-        tiles = {p.capture.id: i for i, p in enumerate(self.pipelines) if p.capture.id in captures}
-        firsts_s = np.full(len(self.pipelines), NEVER)
+        tiles = {step.id: i for i, step in enumerate(self._captures) if step.id in captures}
+        firsts_s = np.full(len(self._captures), NEVER)
         while True:
             np.minimum.at(firsts_s, self._windows[3], self._windows[1])
             found_s = {capture: int(firsts_s[i]) for capture, i in tiles.items()}
@@ -82,7 +89,7 @@ class Scene:
         new = np.ones(len(satellite), np.bool_)
         new[1:] = (satellite[1:] != satellite[:-1]) | (start_s[1:] - start_s[:-1] > OVERFLIGHT_S)
         flight = np.cumsum(new) - 1
-        starts_s = np.full((int(new.sum()), len(self.pipelines)), NEVER)
+        starts_s = np.full((int(new.sum()), len(self._captures)), NEVER)
         ends_s = np.zeros_like(starts_s)
         starts_s[flight, tile], ends_s[flight, tile] = start_s, end_s
         order = np.argsort(start_s[new], kind="stable")
@@ -94,25 +101,39 @@ class Scene:
     def _compute(self, until_s: int) -> None:
         if until_s <= self._known_s:
             return
-        fleet = self._problem.fleet
         from_s = max(self._from_s, self._known_s - _OVERLAP_S)
-        found = self._sky.access_windows_of(
-            [pipeline.capture for pipeline in self.pipelines], from_s, until_s
-        )
+        found = self._sky.access_windows_of(self._captures, from_s, until_s)
         if self._spans_s is not None:
             found = [cut_to(windows, self._spans_s) for windows in found]
         satellite = np.concatenate([windows.satellite for windows in found]).astype(np.int64)
         start_s = np.ceil(np.concatenate([windows.start_s for windows in found]))
-        end_s = np.floor(np.concatenate([windows.end_s for windows in found]) - fleet.settings.access_guard_s)
+        end_s = np.floor(np.concatenate([windows.end_s for windows in found]) - self._guard_s)
         tile = np.repeat(np.arange(len(found)), [len(windows.satellite) for windows in found])
-        start_s = np.maximum(np.maximum(start_s, from_s), self._problem.commanded_s[satellite])
+        start_s = np.maximum(np.maximum(start_s, from_s), self._commanded_s[satellite])
         fresh = np.array([satellite, start_s, end_s, tile], np.int64)
-        fresh = fresh[:, end_s - start_s >= self._problem.capture_s[satellite]]
-        cut = self._windows[2] >= self._known_s - fleet.settings.access_guard_s - 1
+        fresh = fresh[:, end_s - start_s >= self._capture_s[satellite]]
+        cut = self._windows[2] >= self._known_s - self._guard_s - 1
         cut &= self._windows[1] >= from_s
         if self._known_s > self._from_s:
-            fresh = fresh[:, fresh[2] >= self._known_s - fleet.settings.access_guard_s - 1]
+            fresh = fresh[:, fresh[2] >= self._known_s - self._guard_s - 1]
         self._windows, self._known_s = np.concatenate((self._windows[:, ~cut], fresh), axis=1), until_s
+
+
+class Scene(OverflightSearch):
+    """A group of a job's tiles that lie close together, and their access windows."""
+
+    def __init__(
+        self, sky: Sky, problem: Problem, pipelines: list[TilePipeline], spans_s: Floats | None = None
+    ) -> None:
+        self.pipelines = pipelines
+        captures, guard_s = (
+            [pipeline.capture for pipeline in pipelines],
+            problem.fleet.settings.access_guard_s,
+        )
+        cloudy_s = max(problem.request.cloudy_s.get(capture.id, -math.inf) for capture in captures)
+        start_s = problem.request.start_s if spans_s is None else spans_s[0, 0]
+        from_s = math.ceil(max(problem.now_s, start_s, cloudy_s + problem.policy.cloud.min_gap_s))
+        super().__init__(sky, captures, from_s, problem.commanded_s, problem.capture_s, guard_s, spans_s)
 
 
 def scenes_of(
@@ -148,4 +169,5 @@ def _near(a: Step, b: Step, within_deg: float) -> bool:
 
 
 def _terms(capture: Step) -> tuple[object, ...]:
-    return capture.min_sun_elevation_deg, capture.window, capture.max_off_nadir_deg, capture.max_cloud_percent
+    view = capture.min_sun_elevation_deg, capture.window, capture.max_off_nadir_deg, capture.satellite
+    return *view, capture.max_cloud_percent

@@ -18,9 +18,12 @@ import uvloop
 from overfly.aio.duties import start_duty
 from overfly.aio.rpc import BlockingChannel, Message
 from overfly.api import relay_to
+from overfly.model import codec
+from overfly.model.fleets.fleet import Fleet
 from overfly.model.ports import Records
 from overfly.model.timeouts import SILENT_WALL_S
 from overfly.processes.forks import how_it_ended, set_title
+from overfly.processes.memory_file import memory_file
 from overfly.processes.spawn import spawn
 from overfly.runtime.layout import Deployment
 from overfly.runtime.node.frozen import until_frozen
@@ -40,6 +43,7 @@ class DeskProcess:
 
     def __init__(self, deployment: Deployment, site: str, relay: Path) -> None:
         self._start = _Start(site, deployment.token, str(relay), str(deployment.folders.catalogue(site)))
+        self._fleet = deployment.fleet
         path = relay.with_name("desk")
         # This outlives each desk, so that requests wait for one that is starting.
         self._listener = socket.create_server(str(path), family=socket.AF_UNIX, backlog=socket.SOMAXCONN)
@@ -48,8 +52,11 @@ class DeskProcess:
     async def run(self, records: Records) -> None:
         while True:
             ours, theirs = socket.socketpair()
-            with theirs:
-                socket.send_fds(ours, [b"\0"], [self._listener.fileno()])
+            # The fleet goes in a file, since it may be more than the socket holds.
+            with theirs, os.fdopen(memory_file("fleet"), "w+b") as fleet:
+                fleet.write(codec.encode(self._fleet))
+                fleet.seek(0)
+                socket.send_fds(ours, [b"\0"], [self._listener.fileno(), fleet.fileno()])
                 BlockingChannel[None](ours, None).send(self._start)
                 process = spawn(_run_desk, stdin=theirs.fileno())
             streams = await asyncio.open_unix_connection(sock=ours)
@@ -86,17 +93,28 @@ def _run_desk() -> None:
     from overfly.desk.books import Books
     from overfly.desk.desk import Desk
     from overfly.desk.ground_control import GroundControl
+    from overfly.desk.lookout import Lookout
     from overfly.desk.worker import Worker
 
     connection = socket.socket(fileno=sys.stdin.fileno())
-    listener = socket.socket(fileno=socket.recv_fds(connection, 1, 1)[1][0])
+    listening, reading = socket.recv_fds(connection, 1, 2)[1]
+    listener = socket.socket(fileno=listening)
+    with os.fdopen(reading, "rb") as file:
+        fleet = codec.decode(file.read(), Fleet)
     start = BlockingChannel[_Start](connection, _Start).receive()
     assert start is not None
 
     async def run() -> None:
         records = RecordsProxy(await asyncio.open_unix_connection(sock=connection))
         ground = GroundControl(relay_to(Path(start.relay)))
-        desk = Desk(start.site, Books(records), ground, Tokens(records, start.token), Worker())
+        desk = Desk(
+            start.site,
+            Books(records),
+            ground,
+            Tokens(records, start.token),
+            Worker(),
+            Lookout(fleet, records),
+        )
         await asyncio.gather(_hear_api_process(records), serve(desk, listener, Path(start.catalogue)))
 
     uvloop.run(run())

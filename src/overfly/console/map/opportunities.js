@@ -1,0 +1,60 @@
+// The next opportunities over a new order's area, of which the order may name one.
+
+import { send } from "../api.js";
+import { html, show } from "../dom.js";
+import { percent, row, when } from "./words.js";
+
+export class OpportunityList {
+  /** The id of the opportunity that the order names, if any. */
+  chosen = undefined;
+  #asked = "";
+  #searching = null;
+  #found = null;
+
+  constructor(element, onChoice) {
+    [this.element, this.onChoice] = [element, onChoice];
+  }
+
+  /** Lists those for a `request`, or none without one. A choice lasts only as long as its request. */
+  async list(request, after) {
+    if (this.#asked === (this.#asked = JSON.stringify(request ?? null))) return;
+    this.#searching?.abort();
+    this.chosen = undefined;
+    this.#show(request ? [html("p", { class: "dim" }, "Searching…")] : []);
+    if (!request) return;
+    const { signal } = (this.#searching = new AbortController());
+    try {
+      await after;
+      this.#found = await send("POST", "opportunities", request, signal);
+      if (!signal.aborted) this.#draw();
+    } catch (error) {
+      if (signal.aborted) return;
+      this.#asked = "";
+      this.#show([html("p", { class: "warn" }, error.message)]);
+    }
+  }
+
+  #choose(id) {
+    this.chosen = this.chosen === id ? undefined : id;
+    this.#draw();
+    this.onChoice();
+  }
+
+  #draw() {
+    const { opportunities, until, cloudy_percent } = this.#found;
+    const rows = opportunities.map(({ id, satellite, start, off_nadir_deg, steepest_deg, share_in_view, cloudy_chance }) =>
+      row("button", { type: "button", "data-opportunity": id, "aria-pressed": id === this.chosen, onclick: () => this.#choose(id) },
+        when(start), html("span", {}, satellite),
+        [
+          `${Math.round(off_nadir_deg)}° to ${Math.round(steepest_deg)}° off nadir`,
+          share_in_view < 1 && `${Math.floor(100 * share_in_view)}% in view`,
+          cloudy_chance !== null && `${percent(cloudy_chance)} chance of over ${cloudy_percent}% cloud`,
+        ].filter(Boolean).join(" · ")));
+    const note = rows.length ? "Choose one, or leave it to the planner." : `No satellite can see it until ${when(until)}.`;
+    this.#show([html("p", { class: "dim" }, note), ...rows]);
+  }
+
+  #show(children) {
+    show(this.element, children.length ? [html("h3", {}, "Opportunities"), ...children] : []);
+  }
+}

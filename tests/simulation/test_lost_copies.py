@@ -114,6 +114,16 @@ def test_lost_products_take_the_slots_of_jobs_that_have_booked_the_lines_for_hou
     assert stage.keeps_every_promise().figures["failed"] == 0
 
 
+def test_a_product_at_one_site_does_not_wait_for_one_that_is_at_two(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage, keys, sites = with_booked_lines(tmp_path, monkeypatch)
+    stage.strike("dropout", sites[0], for_s=300)
+    stage.run(1.5 * HOUR_S)
+    assert all(sum(key in products_at(stage, site) for site in sites) >= 2 for key in keys)
+    stage.keeps_every_promise()
+
+
 def test_a_copy_is_waited_for_as_long_as_its_bytes_keep_coming(
     tmp_path: Path, lost: list[Loses], monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -31,6 +31,8 @@ TOKENS_CHANGED = Answer(421, reason="the tokens are not as they were presumed")
 """Its site reads the tokens and starts the request again. No client sees this."""
 QUEUED = Answer(202)
 """An answer that only says that the data is waiting for its time on the line."""
+CAN_WAIT = Answer(425)
+"""The answer to a site that asks for a copy ahead of others, if the product is safe without it."""
 FLOW_WALL_S = 3600
 """For so long, the bytes that keep coming from a site are taken for a sign that a reply is on its way behind them."""
 

@@ -133,13 +133,16 @@ class Backhaul:
         self._advance()
 
     def hurry(self, crossing: Crossing, replaces: LostCopy | None = None) -> None:
-        """Put a copy of a product ahead of all else that waits for idle time. If it `replaces` one, it is pressing."""
+        """Put a copy of a product ahead of all else that waits for idle time. If it `replaces` one, it is pressing.
+
+        One that can wait only joins the data of the jobs that are under way.
+        """
         if not crossing.is_under_way or crossing.replaces != replaces:
             if queued := next((queued for queued in self.queue if queued.crossing is crossing), None):
                 self.queue.discard(queued)
             crossing.is_under_way, crossing.replaces = True, replaces
             if queued:
-                self.queue.add(queued, first=True)
+                self.queue.add(queued, first=not crossing.can_wait)
             self._advance()
 
     def awaits(self, turn_id: str, station: str) -> bool:

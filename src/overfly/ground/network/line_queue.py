@@ -16,6 +16,7 @@ from overfly.ground.network.messages import LostCopy, Slot
 from overfly.model.messaging.bundles import DataBundle
 
 _BY_PLACE, _BY_SLOT = attrgetter("place"), attrgetter("slot.start_s", "place")
+_BY_NEED = attrgetter("crossing.is_for_client", "crossing.can_wait")
 
 
 @dataclass(slots=True, eq=False)
@@ -34,6 +35,8 @@ class Crossing:
     """The data, if it is a piece in custody. It is then sent again for as long as it is wanted."""
     is_for_client: bool = False
     """Whether it is a product that the peer only passes on to a client. It gives way to a copy that is to be kept."""
+    can_wait: bool = False
+    """Whether it is a copy of a product that is safe without it. It gives way to a copy of one that is not."""
     replaces: LostCopy | None = None
     """The lost copy that it replaces, while it is *pressing*: see `line.py`."""
 
@@ -116,7 +119,7 @@ class LineQueue:
                 if queued.ready_s <= now_s:
                     break
         if self._copies:
-            yield min(self._copies, key=lambda queued: queued.crossing.is_for_client)
+            yield min(self._copies, key=_BY_NEED)
 
     def _insert(self, queued: Queued) -> None:
         row, key = self._row(queued)

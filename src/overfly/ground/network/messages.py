@@ -460,6 +460,8 @@ class Fetch(Request, frozen=True):
     purpose: Purpose = "client"
     due_s: float | None = None
     """For a copy: when it would have come if the caller's repair had had its share of the line."""
+    can_wait: bool = False
+    """For a copy: whether the caller knows that the product is safe without it."""
 
 
 class ReplicateProduct(Request, frozen=True):

@@ -2,6 +2,7 @@
 
 A copy that a site is to keep is never given up for being slow, only for standing still. Such copies wait for each
 other, so that they neither fill the holder's buffers nor share a limited line, where each is of use only when whole.
+One that has a second holder by the time that it is held up is set aside: see `copy_queue.py`.
 
 Copies get only the lines' idle time. If that gives them less than their share, the repair is *behind*, and new jobs
 may book only the rest of the lines' time until it has caught up. Its copies then come first in idle time, too, since
@@ -10,12 +11,13 @@ the data of jobs that have lost their slots can fill that for hours. In the end 
 
 import math
 import zlib
-from collections import deque
+from functools import partial
 from typing import NamedTuple
 
-from overfly.ground.network.calls import UNSURE, Calls
+from overfly.ground.network.calls import CAN_WAIT, UNSURE, Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import TURN_S, Fetch, Purpose
+from overfly.ground.products.copy_queue import CopyQueue
 from overfly.ground.products.descriptions import UNREADABLE
 from overfly.ground.products.parts import may_be_part
 from overfly.ground.products.stalls import Stalls
@@ -35,13 +37,17 @@ class Fetched(NamedTuple):
     data: bytes
 
 
+_SET_ASIDE = Fetched("", b"")
+
+
 class Fetcher:
     def __init__(self, host: Host, fleet: Fleet, membership: Membership, calls: Calls) -> None:
         self._host, self._fleet, self._membership, self._calls = host, fleet, membership, calls
         self.stalls = Stalls(host)
-        self._waiting: deque[tuple[float, Future[None]]] = deque()
-        self._coming_mb: list[float] = []
-        """The modelled size of each part that is on its way."""
+        self.has_limited_line = fleet.line_mbps < math.inf
+        self.queue = CopyQueue(self._fits)
+        self.can_wait: set[str] = set()
+        """The products that are being mended, and that the scrubber has found at two other sites."""
         self._for_clients: dict[tuple[str, str, int], Future[Fetched | None]] = {}
         self._due_s = self._ended_s = -math.inf
         """When the latest copy would be here if all had had their share of the line, and when one last ended."""
@@ -50,12 +56,13 @@ class Fetcher:
     def is_behind(self) -> bool:
         """Whether the copies that this site needs have had less than their share of its line."""
         patience_s = self._fleet.policy.stations.repair_patience_s
-        return self._fleet.line_s(sum(self._coming_mb)) > 0 and self._host.now() > self._due_s + patience_s
+        is_fetching = self.has_limited_line and bool(self.queue.first.coming_mb or self.queue.last.coming_mb)
+        return is_fetching and self._host.now() > self._due_s + patience_s
 
-    @property
-    def is_full(self) -> bool:
-        """Whether a copy is waiting for those that are on their way."""
-        return bool(self._waiting)
+    def let_none_wait(self) -> None:
+        """Forget which products have two other holders, since a site has come or gone."""
+        self.can_wait.clear()
+        self.queue.put_all_first()
 
     async def for_client(self, key: str, delivery: Delivery, part: int) -> Fetched | None:
         """Fetch a part that is not to be kept.
@@ -93,27 +100,23 @@ class Fetcher:
 
     async def to_keep(self, key: str, delivery: Delivery, part: int, first: str = "") -> Fetched | None:
         """Fetch a part for this site's own copy. The site `first` is asked before the others."""
-        self._waiting.append((delivery.part_mb, turn := Future[None]()))
-        self._let_in()
-        await turn
-        self._set_due(delivery)
-        began_s, stalled = self._host.now(), list[str]()
-        if fetched := await self._ask_sites(key, delivery, part, "copy", stalled, first):
+        can_wait = key in self.can_wait
+        while True:
+            row = await self.queue.turn(delivery.part_mb, can_wait=can_wait)
+            self._set_due(delivery)
+            began_s, stalled, can_wait = self._host.now(), list[str](), row is self.queue.last
+            fetched = await self._ask_sites(key, delivery, part, "copy", stalled, first, can_wait=can_wait)
+            row.coming_mb.remove(delivery.part_mb)
+            self._ended_s = self._host.now()
+            call_next_turn(self._host, partial(self.queue.let_in, is_stuck=bool(stalled)))
+            if fetched is not _SET_ASIDE:
+                break
+            can_wait = True
+        if fetched:
             self.stalls.end(key)
         else:
             self.stalls.note(key, began_s, stalled)
-        self._coming_mb.remove(delivery.part_mb)
-        self._ended_s = self._host.now()
-        call_next_turn(self._host, self._let_in)
         return fetched
-
-    def _let_in(self) -> None:
-        while self._waiting and (
-            not self._coming_mb or self._fits(sum(self._coming_mb) + self._waiting[0][0])
-        ):
-            size_mb, turn = self._waiting.popleft()
-            self._coming_mb.append(size_mb)
-            turn.resolve(None)
 
     def _fits(self, size_mb: float) -> bool:
         """Return whether copies of `size_mb` in all fit both the buffers and one turn on the line."""
@@ -160,7 +163,15 @@ class Fetcher:
         return min(CALL_WALL_S * (1 + real_mb / LARGE_REAL_MB), PATIENCE_WALL_S)
 
     async def _ask_sites(
-        self, key: str, delivery: Delivery, part: int, purpose: Purpose, stalled: list[str], first: str
+        self,
+        key: str,
+        delivery: Delivery,
+        part: int,
+        purpose: Purpose,
+        stalled: list[str],
+        first: str,
+        *,
+        can_wait: bool = False,
     ) -> Fetched | None:
         """Ask one site after the other, and add to `stalled` those that are heard and send nothing."""
         host, fleet, still_wall_s = self._host, self._fleet, self._still_wall_s(delivery)
@@ -170,8 +181,10 @@ class Fetcher:
         for site in sorted(self._other_sites(key, delivery), key=lambda site: site != first):
             asked_s = host.now()
             answer = await self._calls.ask_for_data(
-                site, still_wall_s, by_s, Fetch, key, delivery, part, purpose, due_s
+                site, still_wall_s, by_s, Fetch, key, delivery, part, purpose, due_s, can_wait
             )
+            if answer.code == CAN_WAIT.code and purpose == "copy" and not can_wait:
+                return _SET_ASIDE
             if answer.body is not None and may_be_part(answer.body, delivery):
                 if purpose == "client" and fleet.line_s(delivery.part_mb):
                     start_s = asked_s if answer.queued_s is None else min(asked_s, answer.queued_s)

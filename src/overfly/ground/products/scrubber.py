@@ -15,7 +15,7 @@ archive's new segments. The whole archive is checked only when another site leav
 belong here: see `checked.py`. That check reads no product, which is left to `sweep.py`.
 
 What a round finds lacking is mended several products at a time, and each is tried again until it is here or missing. So
-neither a lost message nor a slow copy holds up the others.
+neither a lost message nor a slow copy holds up the others. `mending_order.py` says which come first.
 
 A product that no reachable site has is *missing*. Its first site reports it once, and asks for it again once in
 each round. One that only cannot be read is missing too, but is tried as often as any other, since nothing announces
@@ -27,7 +27,6 @@ product that is lost for good is not waited for.
 """
 
 import math
-from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -38,6 +37,7 @@ from overfly.ground.network.messages import Alarm
 from overfly.ground.products.census import Absence
 from overfly.ground.products.checked import CheckedSegments
 from overfly.ground.products.crowded_out import CrowdedOut
+from overfly.ground.products.mending_order import MendingOrder
 from overfly.ground.products.parts import is_same, parts_of
 from overfly.ground.products.store import ProductStore
 from overfly.ground.records.registry import Registry
@@ -52,7 +52,7 @@ from overfly.model.timeouts import FROZEN_WALL_S, REST_WALL_S, SAMPLE_WALL_S, SI
 
 ROUND_S = 2 * 3600
 MENDERS = 16
-"""The most products that are being mended at once."""
+"""The most products that are being mended at once, but for those that are waiting for all others."""
 JOBS_PER_TURN = 100
 """A round checks this many of the jobs in the records before it lets other work run."""
 MAX_NAMED_JOBS = 200
@@ -104,7 +104,6 @@ class Scrubber:
     _fetched: int = 0
     _lacking: dict[str, bytes] = field(default_factory=dict)
     """The products that are being mended, or are waiting in `_to_mend`. They are encoded, as they may be all."""
-    _to_mend: deque[str] = field(default_factory=deque)
     _menders: int = 0
     _given_up: dict[str, Delivery] = field(default_factory=dict)
     """The products that are missing, which are asked for once in each round. Asking holds up nothing."""
@@ -115,6 +114,8 @@ class Scrubber:
 
     def __post_init__(self) -> None:
         self._crowded_out = CrowdedOut(self._host, self._membership, self._products)
+        can_wait = self._can_wait if self._products.fetcher.has_limited_line else None
+        self._to_mend = MendingOrder(can_wait, self._start_mending)
         self._follows = self._membership.copies > 2
         """Whether a delivery may leave this site out, though its product belongs here."""
 
@@ -134,7 +135,7 @@ class Scrubber:
             return False
         host = self._host
         give_up_s = host.now() + SAMPLE_WALL_S * host.speed
-        while self._follows and self._is_complete and self._menders and host.now() < give_up_s:
+        while self._follows and self._is_complete and self._is_mending and host.now() < give_up_s:
             await sleep(host, REST_WALL_S * host.speed)
         return self.has_share
 
@@ -142,6 +143,10 @@ class Scrubber:
     def is_placing(self) -> bool:
         """Whether this site may be about to ask others to keep products for which it has no room."""
         return self._is_short_of_room and not self._is_settled
+
+    @property
+    def _is_mending(self) -> bool:
+        return bool(self._menders) or not self._to_mend.is_sorted
 
     @property
     def _is_short_of_room(self) -> bool:
@@ -168,7 +173,10 @@ class Scrubber:
         spawn(self._crowded_out.watch(self._mend_soon))
         while True:
             await sleep(host, SILENT_WALL_S * host.speed)
-            changed |= self._sites_have_changed()
+            if self._sites_have_changed():
+                changed = True
+                self._products.fetcher.let_none_wait()
+                self._to_mend.sort_again()
             self._places = self._membership.places()
             was_cut, is_cut = is_cut, self._membership.is_cut_from_a_site()
             if is_cut and not was_cut:
@@ -308,25 +316,37 @@ class Scrubber:
     def _mend_soon(self, key: str, delivery: Delivery) -> None:
         if key not in self._lacking:
             self._lacking[key] = codec.encode(delivery)
-            self._to_mend.append(key)
+            self._to_mend.add(key)
             self._start_mending()
+
+    async def _can_wait(self, key: str) -> bool:
+        others = [site for site in self._membership.live_product_sites() if site != self._host.name]
+        delivery = codec.decode(self._lacking[key], Delivery)
+        return len(await self._products.census.holders(others, key, delivery)) >= 2
 
     def _start_mending(self) -> None:
         """Begin on more products, unless they would only wait for the line."""
-        while self._to_mend and self._menders < MENDERS and not self._products.fetcher.is_full:
-            self._menders += 1
-            spawn(self._try_to_mend(self._to_mend.popleft()))
+        order, fetcher = self._to_mend, self._products.fetcher
+        first, last = fetcher.queue.first, fetcher.queue.last
+        while order.first and self._menders - len(last) < MENDERS and not first.waiting:
+            spawn(self._try_to_mend(order.first.popleft()))
+        while order.last and order.is_sorted and self._menders < MENDERS and not last.waiting:
+            fetcher.can_wait.add(key := order.last.popleft())
+            spawn(self._try_to_mend(key))
 
     async def _try_to_mend(self, key: str) -> None:
         """Mend a product, or queue it again. The time that a try has taken counts towards the pause before the next."""
         again_s = self._host.now() + SILENT_WALL_S * self._host.speed
-        if await self._mend(key, codec.decode(self._lacking[key], Delivery)):
+        self._menders += 1
+        is_done = await self._mend(key, codec.decode(self._lacking[key], Delivery))
+        self._products.fetcher.can_wait.discard(key)
+        if is_done:
             del self._lacking[key]
             await next_turn(self._host)
         else:
             self.short_of_a_copy.add(key)
             await sleep(self._host, max(0, again_s - self._host.now()))
-            self._to_mend.append(key)
+            self._to_mend.add(key)
         self._menders -= 1
         self._start_mending()
 

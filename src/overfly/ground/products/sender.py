@@ -4,14 +4,15 @@ A product, or a part of one, keeps its place in the line's queue, and the time t
 goes on asking. Each request is answered `QUEUED` meanwhile, so that site goes on waiting.
 
 A copy for a site whose repair is behind comes first in idle time. One that is `OVERDUE_S` late is *pressing*, for
-as long as no other site that is up has the product. It then takes slots: see `network/line.py`.
+as long as no other site that is up has the product. It then takes slots: see `network/line.py`. If another has
+it, the site is told that this copy can wait, so that it asks for those that cannot.
 """
 
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import NamedTuple
 
-from overfly.ground.network.calls import QUEUED, Calls
+from overfly.ground.network.calls import CAN_WAIT, QUEUED, Calls
 from overfly.ground.network.line import Backhaul
 from overfly.ground.network.line_queue import Crossing
 from overfly.ground.network.membership import Membership
@@ -68,15 +69,27 @@ class ProductSender:
                 partial(self._crossed, wanted, self._host.now()),
                 is_under_way=False,
                 is_for_client=request.purpose == "client",
+                can_wait=request.can_wait,
             )
             self._line.carry(crossing)
         if request.purpose == "copy" and wanted in self._crossings:
-            if request.due_s is not None and self._host.now() > request.due_s + OVERDUE_S:
-                spawn(self._press_if_alone(request, self._crossings[wanted]))
-            elif request.caller in self._membership.behind_with_repairs():
-                self._line.hurry(self._crossings[wanted])
+            is_overdue = request.due_s is not None and self._host.now() > request.due_s + OVERDUE_S
+            if is_overdue or request.caller in self._membership.behind_with_repairs():
+                spawn(self._hurry(wanted, request, is_overdue=is_overdue))
 
-    async def _press_if_alone(self, request: Fetch, crossing: Crossing) -> None:
+    async def _hurry(self, wanted: _Wanted, request: Fetch, *, is_overdue: bool) -> None:
+        crossing = self._crossings[wanted]
+        lost = await self._lost_copy(request)
+        if self._crossings.get(wanted) is not crossing:
+            return
+        if lost is None and not request.can_wait:
+            self._queued[wanted].pop(request.call_id, None)
+            self._calls.reply(request, CAN_WAIT)
+        crossing.can_wait = lost is None
+        self._line.hurry(crossing, lost if is_overdue else None)
+
+    async def _lost_copy(self, request: Fetch) -> LostCopy | None:
+        """Return the lost copy that is to be replaced, unless the product is safe without it."""
         key, delivery, name, uploads = request.key, request.delivery, self._host.name, self._products.uploads
         others = [site for site in self._membership.live_product_sites() if site != name]
         is_safe = (
@@ -86,7 +99,7 @@ class ProductSender:
         )
         down = (site for site in self._sites if site not in others)
         losers = tuple(sorted({request.caller, *delivery.sites, *down} - {name}))
-        self._line.hurry(crossing, None if is_safe else LostCopy(key, losers))
+        return None if is_safe else LostCopy(key, losers)
 
     def _is_wanted(self, wanted: _Wanted, requests: _Requests) -> bool:
         since_s = self._host.now() - 3 * SILENT_WALL_S * self._host.speed

@@ -111,7 +111,7 @@ class Fetcher:
             call_next_turn(self._host, partial(self.queue.let_in, is_stuck=bool(stalled)))
             if fetched is not _SET_ASIDE:
                 break
-            can_wait = True
+            can_wait, self._due_s = True, self._due_s - self._share_s(delivery.part_mb)
         if fetched:
             self.stalls.end(key)
         else:
@@ -128,7 +128,11 @@ class Fetcher:
         policy, now_s = self._fleet.policy.stations, self._host.now()
         is_new_repair = now_s > self._ended_s + policy.repair_patience_s
         from_s = now_s if is_new_repair else min(now_s, max(self._due_s, now_s - policy.repair_arrears_s))
-        self._due_s = from_s + self._fleet.line_s(delivery.part_mb) / policy.repair_share
+        self._due_s = from_s + self._share_s(delivery.part_mb)
+
+    def _share_s(self, size_mb: float) -> float:
+        """Return how long copies of that size take in their share of the line."""
+        return self._fleet.line_s(size_mb) / self._fleet.policy.stations.repair_share
 
     async def _fetch_shared(self, key: str, delivery: Delivery, part: int) -> None:
         """Answer all who wait for a part, also if the first of them has gone, or the fetch raises."""

@@ -299,6 +299,7 @@ class SiteCore(StationCore):
             super().heartbeat(),
             reach=self.membership.reach,
             is_placing=self.scrubber.is_placing,
+            need=self.scrubber.need(),
             lacks_records=self._archiver.lacks_records,
             tenure=self._tenancy.tenure if self._tenancy else "",
         )

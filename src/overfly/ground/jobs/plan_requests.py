@@ -73,7 +73,7 @@ class PlanRequests:
         broken = frozenset(c for c in contacts if avoid.isdisjoint((c.witness, c.peer)))
         is_retake = asked.cause == "cloudy" or asked.terms.settle
         due_s = min(record.due_s + self._policy.grace_s, asked.terms.by_s if is_retake else math.inf)
-        return PlanRequest(
+        request = PlanRequest(
             live.job,
             from_s,
             record.start_s,
@@ -84,6 +84,14 @@ class PlanRequests:
             broken=broken,
             cloudy_s=self._retakes.cloudy_s(),
         )
+        return self._clear_of_copies(request)
+
+    def _clear_of_copies(self, request: PlanRequest) -> PlanRequest:
+        """Keep a plan out of the time on the lines that lost products will take, or it would lose its slots again."""
+        if (need := self._state.membership.need()) is None:
+            return request
+        from_s, share = max(need.from_s, self._state.now_s), self._state.fleet.policy.stations.repair_share
+        return replace(request, repair_share=share, repair_span_s=(from_s, from_s + need.for_s))
 
     def _full_disks(self) -> frozenset[str]:
         """Return the stations whose disks are full, unless the job can be delivered only by using their reserves."""
@@ -125,7 +133,7 @@ class PlanRequests:
         places.update((transfer.output, address(transfer.destination)) for transfer in plan.transfers)
         copies = tuple(copy for copy in progress.copies if (copy.output, copy.node) in places)
         progress = replace(progress, copies=copies, trail=())
-        return PlanRequest(live.job, from_s, record.start_s, due_s, avoid, progress)
+        return self._clear_of_copies(PlanRequest(live.job, from_s, record.start_s, due_s, avoid, progress))
 
     def progress(self, live: LiveJob, estimate: JobEstimate | None = None) -> Progress:
         progress = (estimate or JobEstimate(self._state, live.plan, self._telemetry)).progress()

@@ -27,7 +27,7 @@ from overfly.ground.network.first_try import FirstTries
 from overfly.ground.network.messages import Heartbeat
 from overfly.ground.network.speeds import Speeds
 from overfly.ground.network.stand_in import StandIn
-from overfly.ground.network.stations import StationNews, Unread
+from overfly.ground.network.stations import Need, StationNews, Unread
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.messaging.messages import Unbacked
 from overfly.model.ports import Seat, StationHost
@@ -405,7 +405,13 @@ class Membership:
             full=frozenset(self.full),
             out_of_touch=self.out_of_touch(),
             last_leader=self.last_leader,
+            need=self.need(),
         )
+
+    def need(self) -> Need | None:
+        """Return what all sites need together. Their times add up, since they may all be fetching from one."""
+        needs = [beat.need for site, beat in self._site_beats.items() if beat.need and self.hears(site)]
+        return Need(min(it.from_s for it in needs), sum(it.for_s for it in needs)) if needs else None
 
     def behind_with_repairs(self) -> list[str]:
         """Return the sites that are up, and need more of the lines for the products that they must fetch."""

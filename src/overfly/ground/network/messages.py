@@ -6,6 +6,7 @@
 import math
 from typing import Literal
 
+from overfly.ground.network.stations import Need
 from overfly.ground.network.tickets import Ticket
 from overfly.model import codec
 from overfly.model.calls.preconditions import Precondition
@@ -138,6 +139,8 @@ class Heartbeat(codec.Message, frozen=True):
     """When the leader last took a preview to keep, which it mostly did before it led."""
     tenure: str = ""
     """The sender's right to delete from the object store, if it has one: see `products/tenancy.py`."""
+    need: Need | None = None
+    """What the products that the sender must fetch will take from jobs, while its repair is behind."""
 
 
 class Versions(codec.Message, frozen=True):

@@ -15,6 +15,15 @@ class Unread(NamedTuple):
     telemetry_s: float = 0
 
 
+class Need(NamedTuple):
+    """The time on the lines that products with a single copy are about to take from jobs."""
+
+    from_s: float
+    """When they begin to take slots. That may be in the past."""
+    for_s: float
+    """For how long they will go on, from then or from now."""
+
+
 class Stations(Protocol):
     """The part of `Membership` that a shard has too."""
 
@@ -47,6 +56,8 @@ class Stations(Protocol):
 
     def product_sites(self, job: str, chosen: Sequence[str] = ()) -> list[str]: ...
 
+    def need(self) -> Need | None: ...
+
 
 def sites_for_pieces(stations: Stations, job: str, chosen: Sequence[str] = ()) -> list[str]:
     """Return the product sites in the order in which they are sent a job's pieces.
@@ -72,3 +83,4 @@ class StationNews(Message, frozen=True):
     full: frozenset[str] = frozenset()
     out_of_touch: frozenset[str] = frozenset()
     last_leader: str | None = None
+    need: Need | None = None

@@ -21,6 +21,10 @@ class Row:
     def __len__(self) -> int:
         return len(self.waiting) + len(self.coming_mb)
 
+    @property
+    def size_mb(self) -> float:
+        return sum(self.coming_mb) + sum(size_mb for size_mb, _ in self.waiting)
+
 
 class CopyQueue:
     def __init__(self, fits: Callable[[float], bool]) -> None:

@@ -17,6 +17,7 @@ from typing import NamedTuple
 from overfly.ground.network.calls import CAN_WAIT, UNSURE, Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import TURN_S, Fetch, Purpose
+from overfly.ground.network.stations import Need
 from overfly.ground.products.copy_queue import CopyQueue
 from overfly.ground.products.descriptions import UNREADABLE
 from overfly.ground.products.parts import may_be_part
@@ -28,6 +29,8 @@ from overfly.model.jobs.job import Answer, Delivery
 from overfly.model.ports import Host, call_next_turn, sleep
 from overfly.model.timeouts import CALL_WALL_S, PATIENCE_WALL_S
 
+OVERDUE_S = 1800
+"""A copy that is this far behind its share of the line may take slots."""
 COMING_MB = 32
 """The most real megabytes of copies that are on their way to one site, unless a single part is larger."""
 
@@ -58,6 +61,12 @@ class Fetcher:
         patience_s = self._fleet.policy.stations.repair_patience_s
         is_fetching = self.has_limited_line and bool(self.queue.first.coming_mb or self.queue.last.coming_mb)
         return is_fetching and self._host.now() > self._due_s + patience_s
+
+    def need(self, later_mb: float) -> Need | None:
+        """Return what the copies that cannot wait will take from jobs, with `later_mb` not yet asked for."""
+        if not (self.is_behind and self.queue.first):
+            return None
+        return Need(self._due_s + OVERDUE_S, self._share_s(self.queue.first.size_mb + later_mb))
 
     def let_none_wait(self) -> None:
         """Forget which products have two other holders, since a site has come or gone."""

@@ -34,6 +34,7 @@ from msgspec import Struct
 
 from overfly.ground.network.membership import Membership, Places
 from overfly.ground.network.messages import Alarm
+from overfly.ground.network.stations import Need
 from overfly.ground.products.census import Absence
 from overfly.ground.products.checked import CheckedSegments
 from overfly.ground.products.crowded_out import CrowdedOut
@@ -115,7 +116,7 @@ class Scrubber:
     def __post_init__(self) -> None:
         self._crowded_out = CrowdedOut(self._host, self._membership, self._products)
         can_wait = self._can_wait if self._products.fetcher.has_limited_line else None
-        self._to_mend = MendingOrder(can_wait, self._start_mending)
+        self._to_mend = MendingOrder(self._delivery, can_wait, self._start_mending)
         self._follows = self._membership.copies > 2
         """Whether a delivery may leave this site out, though its product belongs here."""
 
@@ -156,6 +157,9 @@ class Scrubber:
     def _is_settled(self) -> bool:
         is_known = self._is_complete and not (self._products.has_lost_one or self._sites_have_changed())
         return is_known and all(key in self._given_up for key in self._lacking)
+
+    def need(self) -> Need | None:
+        return self._products.fetcher.need(self._to_mend.first_mb)
 
     def progress(self) -> RepairProgress:
         return RepairProgress(
@@ -319,9 +323,11 @@ class Scrubber:
             self._to_mend.add(key)
             self._start_mending()
 
-    async def _can_wait(self, key: str) -> bool:
+    def _delivery(self, key: str) -> Delivery:
+        return codec.decode(self._lacking[key], Delivery)
+
+    async def _can_wait(self, key: str, delivery: Delivery) -> bool:
         others = [site for site in self._membership.live_product_sites() if site != self._host.name]
-        delivery = codec.decode(self._lacking[key], Delivery)
         return len(await self._products.census.holders(others, key, delivery)) >= 2
 
     def _start_mending(self) -> None:
@@ -329,7 +335,7 @@ class Scrubber:
         order, fetcher = self._to_mend, self._products.fetcher
         first, last = fetcher.queue.first, fetcher.queue.last
         while order.first and self._menders - len(last) < MENDERS and not first.waiting:
-            spawn(self._try_to_mend(order.first.popleft()))
+            spawn(self._try_to_mend(order.take_first()))
         while order.last and order.is_sorted and self._menders < MENDERS and not last.waiting:
             fetcher.can_wait.add(key := order.last.popleft())
             spawn(self._try_to_mend(key))
@@ -338,7 +344,7 @@ class Scrubber:
         """Mend a product, or queue it again. The time that a try has taken counts towards the pause before the next."""
         again_s = self._host.now() + SILENT_WALL_S * self._host.speed
         self._menders += 1
-        is_done = await self._mend(key, codec.decode(self._lacking[key], Delivery))
+        is_done = await self._mend(key, self._delivery(key))
         self._products.fetcher.can_wait.discard(key)
         if is_done:
             del self._lacking[key]

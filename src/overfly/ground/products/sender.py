@@ -17,12 +17,11 @@ from overfly.ground.network.line import Backhaul
 from overfly.ground.network.line_queue import Crossing
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Fetch, LostCopy, Purpose
+from overfly.ground.products.fetcher import OVERDUE_S
 from overfly.ground.products.store import ProductStore
 from overfly.model.future import spawn
 from overfly.model.ports import Host
 from overfly.model.timeouts import SILENT_WALL_S
-
-OVERDUE_S = 1800
 
 
 class _Wanted(NamedTuple):

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from overfly.ground.network.first_try import FirstTries
 from overfly.ground.network.membership import product_sites_in_order
-from overfly.ground.network.stations import StationNews, Unread
+from overfly.ground.network.stations import Need, StationNews, Unread
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.ports import ShardHost
 
@@ -25,6 +25,9 @@ class ToldStations:
         """Reports wait at the leader's site and then on its stream, or else here if they have come straight."""
         reports_s, telemetry_s = (waited_s + self._host.behind_s for waited_s in self._news.unread)
         return Unread(max(reports_s, self._host.unread_s), telemetry_s)
+
+    def need(self) -> Need | None:
+        return self._news.need
 
     def hears(self, station: str) -> bool:
         return station not in self._news.silent

@@ -500,7 +500,7 @@ class PlanRequest(Extensible, frozen=True):
     era: Era = FIRST_ERA
     """The era in which a new job is being admitted. A repair keeps that of the plan which it replaces."""
     repair_share: float = 0
-    """The share of each line's time that a first plan must leave to the copies that replace lost products."""
+    """The share of each line's time that the plan must leave to the copies that replace lost products."""
     revision: int = 0
     """The new plan's revision, if it is made like a first plan but replaces one whose commands have not left."""
     regroup: "tuple[PlanRequest, ...] | None" = None
@@ -513,6 +513,8 @@ class PlanRequest(Extensible, frozen=True):
     """For a rehearsal: how far `now_s` lies in the future."""
     sources: dict[str, Source] = {}
     """The jobs whose products this one reads, by their keys."""
+    repair_span_s: tuple[float, float] = (0, math.inf)
+    """From when and until when the plan must leave `repair_share`."""
 
     @property
     def present_s(self) -> float:

@@ -79,7 +79,7 @@ class Problem:
         kept_share = max(
             request.repair_share, 0 if self.has_priority else self.policy.stations.kept_line_share
         )
-        self.stations = stations_for(fleet, ledger, self.usable, kept_share)
+        self.stations = stations_for(fleet, ledger, self.usable, kept_share, request.repair_span_s)
         self.greatest_speedup = float(self.stations.speedup[self.stations.processors > 0].max(initial=0)) or 1
         """That of the quickest node that the plan may run steps on."""
         arrival_s = np.concatenate(

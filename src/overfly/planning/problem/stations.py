@@ -34,6 +34,9 @@ class Stations(NamedTuple):
     period_s: int
     kept_s: int
     """The plan may not use the lines in the last `kept_s` of each period: see `routing/lines.py`."""
+    kept_from_s: int
+    kept_until_s: int
+    """That holds only between these times."""
     can_process: bool
     """Whether any station that the plan may use has a processor."""
     speedup: NDArray[np.float64]
@@ -44,7 +47,13 @@ class Stations(NamedTuple):
     """Which stations a route may end at, if its goal is the ground."""
 
 
-def stations_for(fleet: Fleet, ledger: Ledger, usable: NDArray[np.bool_], kept_share: float) -> Stations:
+def stations_for(
+    fleet: Fleet,
+    ledger: Ledger,
+    usable: NDArray[np.bool_],
+    kept_share: float,
+    kept_span_s: tuple[float, float],
+) -> Stations:
     """Return the stations as a plan finds them that may use only the `usable` nodes, and not `kept_share` of a line."""
     resources, is_site = ledger.resources, np.zeros_like(usable)
     processors = resources.count[PROCESSOR] * usable
@@ -53,8 +62,18 @@ def stations_for(fleet: Fleet, ledger: Ledger, usable: NDArray[np.bool_], kept_s
     lane_mb_per_s = fleet.line_mbps / 8 / max(lanes, 1)
     period_s, kept_s = fleet.kept_line_time_s(kept_share)
     period_s, kept_s = min(period_s, NEVER), min(kept_s, NEVER // 2)
+    from_s, until_s = (int(min(time_s, NEVER)) for time_s in kept_span_s)
     return Stations(
-        lanes, lane_mb_per_s, period_s, kept_s, can_process, resources.speedup, processors, is_site & usable
+        lanes,
+        lane_mb_per_s,
+        period_s,
+        kept_s,
+        from_s,
+        until_s,
+        can_process,
+        resources.speedup,
+        processors,
+        is_site & usable,
     )
 
 

@@ -5,7 +5,8 @@ only other reservations hold it up. A fast line is reserved as several slower la
 
 First plans book the lines tens of minutes ahead, and a repair needs them at once. So the last part of every period is
 kept for repairs and urgent jobs. It is the same part on all lines, so that they find both ends free together. While
-lost products need the lines, most of each period is kept from all new jobs in the same way.
+lost products need the lines, most of each period is kept from all new jobs in the same way, and from repairs for as
+long as those products are expected to take slots.
 """
 
 import math
@@ -30,7 +31,10 @@ def line_time_s(net: Network, size_mb: float) -> int:
 def _first_open_s(stations: Stations, from_s: int, length_s: int) -> int:
     """Return the earliest start from `from_s` of a slot that stays clear of the time which is kept from this plan."""
     left_s = stations.period_s - from_s % stations.period_s
-    return from_s + left_s if stations.kept_s and left_s < length_s + stations.kept_s else from_s
+    is_in_span = stations.kept_from_s < from_s + length_s and from_s < stations.kept_until_s
+    if stations.kept_s and is_in_span and left_s < length_s + stations.kept_s:
+        return min(from_s + left_s, stations.kept_until_s)
+    return from_s
 
 
 @lean_kernel

@@ -90,10 +90,6 @@ class _Turn:
     is_overdue: bool = False
 
 
-def _misses_slot(queued: Queued, start_s: float) -> bool:
-    return queued.slot is not None and start_s + queued.unasked_s > queued.slot.end_s + ON_TIME_S
-
-
 class Backhaul:
     """Both directions of one station's line."""
 
@@ -183,7 +179,7 @@ class Backhaul:
             start_s = max(self._out_s, queued.ready_s, now_s - self._catch_up_s())
             if not queued.crossing.is_wanted():
                 self.queue.discard(queued)
-            elif _misses_slot(queued, start_s):
+            elif self._misses_slot(queued, start_s):
                 self._lose_slot(queued)
             elif (lost := queued.crossing.replaces) and self._may_press(now_s):
                 self._press(queued, start_s, lost)
@@ -226,7 +222,7 @@ class Backhaul:
         for other in list(self.queue.contenders(self._host.now())):
             if (
                 other.ready_s < self._out_s
-                and _misses_slot(other, self._out_s)
+                and self._misses_slot(other, self._out_s)
                 and other.crossing.is_wanted()
             ):
                 self._lose_slot(other)
@@ -236,11 +232,24 @@ class Backhaul:
         since_s = last.since_s if last and now_s < last.until_s + _PUSHED_S else now_s
         self._takings[station] = _Taking(lost, since_s, until_s)
 
+    def _misses_slot(self, queued: Queued, start_s: float) -> bool:
+        """A piece whose time a pressing copy has taken may not run late, or it would take the slots that follow."""
+        if (slot := queued.slot) is None:
+            return False
+        late_s = start_s + queued.unasked_s - slot.end_s
+        if late_s > TURN_S and self._may_press(slot.end_s - TURN_S) and self._taken_for(queued):
+            return True
+        return late_s > ON_TIME_S
+
+    def _taken_for(self, queued: Queued) -> LostCopy | None:
+        """Return the lost copy whose replacement has had either end of the line at about the time of a piece's slot."""
+        takings = filter(None, map(self._takings.get, (self._host.name, queued.crossing.peer)))
+        return next((it.lost for it in takings if queued.slot and it.has_cost(queued.slot)), None)
+
     def _lose_slot(self, queued: Queued) -> None:
         if (bundle := queued.crossing.bundle) and queued.slot:
-            job, name = bundle.piece.output.job, self._host.name
-            takings = filter(None, map(self._takings.get, (name, peer := queued.crossing.peer)))
-            if lost := next((taking.lost for taking in takings if taking.has_cost(queued.slot)), None):
+            job, name, peer = bundle.piece.output.job, self._host.name, queued.crossing.peer
+            if lost := self._taken_for(queued):
                 self._host.log(LinkTaken(list(lost.sites), [job], lost.job, peer, queued.slot.start_s))
             if oversize := self._to_blame(queued):
                 log_hold_up(self._host.log, LargeOutput, [name], [job], oversize)

@@ -113,6 +113,26 @@ def test_a_pressing_copy_takes_only_the_slots_in_the_time_that_is_kept_for_repai
     assert lost_s == {s for s in range(0, 2 * period_s, 20) if s % period_s >= open_s and s + 10 < end_s}
 
 
+def test_pieces_that_a_pressing_copy_has_held_up_take_no_time_that_is_left_to_other_jobs() -> None:
+    """The slots of the last ten seconds that are kept could still begin, late, once that time is over."""
+    network = Network()
+    period_s, _ = small_ground(100).kept_line_time_s(0.8)
+    network.press(A, B, size_mb=50_000)
+    for start_s in range(period_s - 20, period_s + 20, 2):
+        network.send(f"{start_s}", C, B, msg.Slot(start_s, start_s + 2, 0), size_mb=25)
+    arrived_s = network.played()
+    assert max(arrived_s[f"{s}"] - (s + 2) for s in range(period_s, period_s + 20, 2)) <= 2 * msg.TURN_S
+
+
+def test_a_copy_that_can_wait_gives_way_to_a_later_one_that_cannot() -> None:
+    network, sent = Network(), list[str]()
+    for peer in (B, C):
+        crossing = Crossing(peer, 250, lambda: True, partial(sent.append, peer), False, can_wait=peer == B)
+        network.lines[A].carry(crossing)
+    network.played()
+    assert sent == [C, B]
+
+
 def test_a_piece_keeps_its_slot_however_much_waits_for_idle_time_at_both_ends() -> None:
     network = Network()
     for i in range(5):

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from overfly.contacts.plan import ContactPlan
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.jobs.job import Job, Step
-from overfly.model.jobs.plan import Movable, Plan
+from overfly.model.jobs.plan import Movable, Plan, PlanRequest
 from overfly.model.jobs.refusals import Refusal
 from overfly.model.policy import Policy, StationPolicy
 from tests.fleets import small, small_ground
@@ -178,6 +178,26 @@ def test_an_urgent_job_finds_time_on_lines_that_routine_jobs_have_filled() -> No
         return bench.admit(replace(mosaic("urgent", 1, lon=-120, size_mb=700), priority="urgent")).delivery_s
 
     assert urgent_delivery_s(StationPolicy()) < urgent_delivery_s(StationPolicy(kept_line_share=0)) - 600
+
+
+def test_a_repair_keeps_clear_of_the_time_that_lost_products_will_take_and_of_no_other() -> None:
+    fleet, contacts = behind_lines(50)
+    job, (period_s, kept_s) = mosaic("job", 1, lon=-120, size_mb=6000), fleet.kept_line_time_s(0.8)
+
+    def slots_in_kept_time(span_s: tuple[float, float]) -> int:
+        bench = Bench(fleet, contacts)
+        plan = bench.admit(job)
+        lost = {task.node for task in plan.tasks}
+        request = PlanRequest(job, 1, 0, 12 * HOUR_S, frozenset(lost), bench.after_loss(plan, lost, 1))
+        repair = bench.ask(replace(request, repair_share=0.8, repair_span_s=span_s))
+        assert isinstance(repair, Plan)
+        ways = ((it.source, *(hop.to for hop in it.route), it.route[-1]) for it in repair.transfers)
+        slots = [hop for *_, sender, _, hop in ways if fleet.is_station(sender)]
+        assert slots
+        return sum((hop.end_s - 1) % period_s >= period_s - kept_s for hop in slots)
+
+    assert slots_in_kept_time((0, 12 * HOUR_S)) == 0
+    assert slots_in_kept_time((0, 60)) > 0 and slots_in_kept_time((11 * HOUR_S, 12 * HOUR_S)) > 0
 
 
 def test_a_job_leaves_a_line_that_others_have_booked_to_those_who_gain_more_from_it() -> None:

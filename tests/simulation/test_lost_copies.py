@@ -7,12 +7,14 @@ from pathlib import Path
 
 import pytest
 
+from overfly.ground.jobs.plan_requests import PlanRequests
 from overfly.ground.network import messages as msg
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.line_queue import Crossing
 from overfly.ground.products import store
 from overfly.model.fleets import fleet
 from overfly.model.future import spawn
+from overfly.model.jobs.plan import PlanRequest
 from overfly.simulation.machine import Machine
 from overfly.simulation.terrestrial import Terrestrial
 from overfly.workloads.workload import Submission
@@ -122,6 +124,43 @@ def test_a_product_at_one_site_does_not_wait_for_one_that_is_at_two(
     stage.run(1.5 * HOUR_S)
     assert all(sum(key in products_at(stage, site) for site in sites) >= 2 for key in keys)
     stage.keeps_every_promise()
+
+
+def test_repairs_are_planned_around_the_time_that_lost_products_will_take(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage, _, (erased, *_) = with_booked_lines(tmp_path, monkeypatch)
+    stage.strike("dropout", erased, for_s=3 * HOUR_S)
+    requests, plan_request = list[PlanRequest](), PlanRequests.plan_request
+    monkeypatch.setattr(
+        PlanRequests, "plan_request", lambda *a: requests.append(plan_request(*a)) or requests[-1]
+    )
+    first_taken_s = stage.until("failure", kind="link_taken")["t"]
+    stage.until("replanned")
+    from_s, until_s = requests[-1].repair_span_s
+    assert requests[-1].repair_share == 0.8 and not requests[0].repair_share
+    assert first_taken_s <= from_s <= stage.now_s < until_s < stage.now_s + HOUR_S
+
+
+def test_a_site_that_comes_back_empty_fetches_first_what_no_stand_in_has_copied(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A product needs 160 s of a line, so the stand-ins copy only a few while the site is down."""
+    jobs = [job(f"j{i}", ("cap", "capture"), size_mb=600, lon=97 * i % 340 - 170) for i in range(20)]
+    monkeypatch.setitem(ALL_SHAPES, "narrow", ALL_SHAPES["ground"]._replace(backhaul_mbps=30))
+    stage = Stage(tmp_path, *jobs, shape="narrow")
+    stage.run(3 * HOUR_S)
+    erased = max(stage.world.fleet.sites, key=lambda site: len(products_at(stage, site)))
+    share = products_at(stage, erased)
+    stage.strike("dropout", erased, for_s=200)
+    stage.until("fault", phase="end")
+    back_s = stage.now_s
+    stage.run(HOUR_S)
+    stored = [it for it in stage.all("stored") if it["job"] in share]
+    at_two = {it["job"] for it in stored if it["node"] != erased and back_s - 200 < it["t"]}
+    order = [it["job"] in at_two for it in stored if it["node"] == erased and it["t"] > back_s]
+    assert order == sorted(order) and len(set(order)) == 2
+    assert products_at(stage, erased) == share
 
 
 def test_a_copy_is_waited_for_as_long_as_its_bytes_keep_coming(

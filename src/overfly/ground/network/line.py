@@ -233,11 +233,12 @@ class Backhaul:
         self._takings[station] = _Taking(lost, since_s, until_s)
 
     def _misses_slot(self, queued: Queued, start_s: float) -> bool:
-        """A piece whose time a pressing copy has taken may not run late, or it would take the slots that follow."""
+        """A piece whose time a pressing copy has taken may not begin after its slot, or it would take later ones."""
         if (slot := queued.slot) is None:
             return False
         late_s = start_s + queued.unasked_s - slot.end_s
-        if late_s > TURN_S and self._may_press(slot.end_s - TURN_S) and self._taken_for(queued):
+        is_over = late_s > max(TURN_S, slot.end_s - slot.start_s)
+        if is_over and self._may_press(slot.end_s - TURN_S) and self._taken_for(queued):
             return True
         return late_s > ON_TIME_S
 

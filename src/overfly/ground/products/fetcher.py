@@ -2,7 +2,7 @@
 
 A copy that a site is to keep is never given up for being slow, only for standing still. Such copies wait for each
 other, so that they neither fill the holder's buffers nor share a limited line, where each is of use only when whole.
-One that has a second holder by the time that it is held up is set aside: see `copy_queue.py`.
+One whose sender finds that it has a second holder after all is set aside: see `copy_queue.py`.
 
 Copies get only the lines' idle time. If that gives them less than their share, the repair is *behind*, and new jobs
 may book only the rest of the lines' time until it has caught up. Its copies then come first in idle time, too, since

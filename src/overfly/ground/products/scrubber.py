@@ -96,6 +96,8 @@ class Scrubber:
     _reported: set[tuple[str, str]] = field(default_factory=set)
     _is_complete: bool = False
     """Whether a round has run to its end since products were last lost or came to belong elsewhere."""
+    _is_looking: bool = False
+    """Whether a round is under way. It may yet find a product that cannot wait."""
     _out_of_reach: set[str] = field(default_factory=set)
     _standing_in: set[str] = field(default_factory=set)
     """The products out of reach for which this site only stands in. It waits for them only if a holder may be up."""
@@ -191,7 +193,10 @@ class Scrubber:
                 self._is_complete = False
             if host.now() >= due_s and await self._can_read_records():
                 # A product that was being delivered as a site left is not in the records yet, so check again soon.
+                self._is_looking = True
                 is_complete = await self._round()
+                self._is_looking = False
+                self._start_mending()
                 self._is_complete |= is_complete
                 settled, changed = is_complete and not changed, False
                 gap_s = FROZEN_WALL_S * host.speed
@@ -336,7 +341,8 @@ class Scrubber:
         first, last = fetcher.queue.first, fetcher.queue.last
         while order.first and self._menders - len(last) < MENDERS and not first.waiting:
             spawn(self._try_to_mend(order.take_first()))
-        while order.last and order.is_sorted and self._menders < MENDERS and not last.waiting:
+        knows_all = order.is_sorted and not self._is_looking
+        while order.last and knows_all and self._menders < MENDERS and not last.waiting:
             fetcher.can_wait.add(key := order.last.popleft())
             spawn(self._try_to_mend(key))
 

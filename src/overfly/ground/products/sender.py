@@ -72,11 +72,14 @@ class ProductSender:
             )
             self._line.carry(crossing)
         if request.purpose == "copy" and wanted in self._crossings:
-            is_overdue = request.due_s is not None and self._host.now() > request.due_s + OVERDUE_S
-            if is_overdue or request.caller in self._membership.behind_with_repairs():
-                spawn(self._hurry(wanted, request, is_overdue=is_overdue))
+            spawn(self._rank(wanted, request, is_new=is_new))
 
-    async def _hurry(self, wanted: _Wanted, request: Fetch, *, is_overdue: bool) -> None:
+    async def _rank(self, wanted: _Wanted, request: Fetch, *, is_new: bool) -> None:
+        """Find out how urgent a copy is: as it begins, and then for as long as it is held up."""
+        is_overdue = request.due_s is not None and self._host.now() > request.due_s + OVERDUE_S
+        is_held_up = is_overdue or request.caller in self._membership.behind_with_repairs()
+        if not (is_held_up or (is_new and request.part == 0 and not request.can_wait)):
+            return
         crossing = self._crossings[wanted]
         lost = await self._lost_copy(request)
         if self._crossings.get(wanted) is not crossing:
@@ -85,7 +88,8 @@ class ProductSender:
             self._queued[wanted].pop(request.call_id, None)
             self._calls.reply(request, CAN_WAIT)
         crossing.can_wait = lost is None
-        self._line.hurry(crossing, lost if is_overdue else None)
+        if is_held_up:
+            self._line.hurry(crossing, lost if is_overdue else None)
 
     async def _lost_copy(self, request: Fetch) -> LostCopy | None:
         """Return the lost copy that is to be replaced, unless the product is safe without it."""

@@ -51,7 +51,7 @@ def with_site(
         site, bugs = Site(), []
         asyncio.get_running_loop().set_exception_handler(lambda _, context: bugs.append(context))
         front = make_front(site, MemoryRecords(), {}.get, site.tokens, Rejections(lambda *_, **__: None))
-        front = asyncio.create_task(serve(front, site.listener, bugs.append, tls))
+        front = asyncio.create_task(serve(front, site.listener, bugs.append, tls and tls.for_clients()))
         async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, ssl=False)) as session:
             await asyncio.wait_for(scenario(site, session), 120)
         assert bugs == [] and not front.done()

@@ -7,6 +7,7 @@ not public, so `pyproject.toml` allows no later uvicorn than has been tested.
 
 import asyncio
 import socket
+import ssl
 from collections.abc import Callable
 from email.utils import formatdate
 from functools import partial
@@ -29,7 +30,6 @@ from overfly.model.calls.batch import BATCH_BYTES, BATCHES
 from overfly.model.fleets.new_orbits import ORBITS, ORBITS_BYTES
 from overfly.model.timeouts import FROZEN_WALL_S, HUNG_WALL_S, ROUND_WALL_S, STUCK_WALL_S
 from overfly.security.connections import ConnectionLimit, accept_for_ever, within_files
-from overfly.security.identity import Identity
 
 HEAD_BYTES = 32 * 1024
 """The largest size of the request line and the headers together."""
@@ -56,15 +56,14 @@ async def serve(
     api: ASGIApp,
     listener: socket.socket,
     on_bug: Callable[[Exception], None],
-    identity: Identity | None = None,
+    tls: ssl.SSLContext | None = None,
 ) -> None:
-    """Serve `api` until cancelled. With an identity, connections use TLS."""
+    """Serve `api` until cancelled."""
     loop, state = asyncio.get_running_loop(), ServerState()
     anonymous = ConnectionLimit(within_files(MAX_ANONYMOUS, 1 / 8))
     holders = ConnectionLimit(
         within_files(MAX_WITH_TOKENS, 1 / 5)
     )  # Each may take a second file, to the site.
-    tls = identity.for_clients() if identity else None
     config = uvicorn.Config(
         api,
         interface="asgi3",

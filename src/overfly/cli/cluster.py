@@ -11,6 +11,7 @@ from overfly.cli.fleet import Faults, Out, Workload, suggest_check
 from overfly.cli.inputs import tell_inputs
 from overfly.cli.options import AsJson, FleetFile, Speed, positive
 from overfly.cli.output import print_json, show
+from overfly.model.errors import InputError
 
 if TYPE_CHECKING:
     from overfly.runtime.cluster.credentials import HostBundle
@@ -44,7 +45,6 @@ def init(
     as_json: AsJson = False,
 ) -> None:
     """Place a fleet's nodes on hosts, and write each host's bundle: the cluster file, keys and certificates."""
-    from overfly.model.errors import InputError
     from overfly.runtime.cluster import credentials
     from overfly.runtime.cluster.file import Cluster
     from overfly.runtime.cluster.placement import place
@@ -171,17 +171,26 @@ def host(
     sync_events: Annotated[
         bool, typer.Option("--sync-events", help="Sync each event, so that the record outlasts a power cut.")
     ] = False,
+    api_cert: Annotated[
+        Path | None, typer.Option(help="Serve the API under this certificate and its chain, in PEM format.")
+    ] = None,
+    api_key: Annotated[Path | None, typer.Option(help="The private key of --api-cert.")] = None,
     as_json: AsJson = False,
 ) -> None:
     """Start and supervise one host's nodes, until Ctrl-C."""
     from overfly.runtime.cluster.host import HostOptions, Status
     from overfly.runtime.cluster.host import host as drive
+    from overfly.security.own_certificate import OwnCertificate
+
+    if (api_cert is None) != (api_key is None):
+        raise InputError("--api-cert and --api-key go together; give both")
+    own = OwnCertificate(api_cert.absolute(), api_key.absolute()) if api_cert and api_key else None
 
     def announce(status: Status) -> None:
         started = f"{status.nodes} nodes are" if status.nodes else "The host is"
         show(status, f"{started} started, at mission time {status.mission_s:.0f} s.", as_json)
 
-    drive(bundle, data, HostOptions(node or (), faults, keep_mb, sync_events), announce)
+    drive(bundle, data, HostOptions(node or (), faults, keep_mb, sync_events, own), announce)
 
 
 def play(

@@ -3,7 +3,6 @@
 import math
 import random
 import re
-import ssl
 import time
 from collections.abc import Callable, Generator, Iterator, Mapping, Sequence
 from os import PathLike
@@ -15,7 +14,7 @@ import httpx
 import msgspec
 
 from overfly.model.calls.confirming import HEADER, MAX_QUESTIONS, QUESTION, WAITED, confirming
-from overfly.model.calls.endpoints import ENDPOINTS, Endpoints, held_endpoints
+from overfly.model.calls.endpoints import ENDPOINTS, Endpoints, held_endpoints, trust_in
 from overfly.model.calls.sessions import RUN, Session, are_of_one_fleet
 from overfly.model.codec import decode_json
 from overfly.model.errors import (
@@ -84,7 +83,8 @@ class Connection:
     ) -> None:
         """Set up a client for these URLs.
 
-        `ca` is the fleet's ca.pem; without it, HTTPS trusts what SSL_CERT_FILE names.
+        HTTPS trusts `ca`, which is the fleet's ca.pem, and what SSL_CERT_FILE names. With neither, it trusts the
+        public authorities.
         """
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise InputError(
@@ -100,7 +100,7 @@ class Connection:
         self._token, self._run = token, ""
         self._retry_for_s, self._timeout_s = retry_for_s, timeout_s
         try:
-            trust = ssl.create_default_context(cafile=ca) if ca else True
+            trust = trust_in(ca) if ca else True
         except (OSError, ValueError) as error:
             raise InputError(
                 f"{ca}: {getattr(error, 'strerror', error)}; copy the fleet's ca.pem there"
@@ -295,7 +295,8 @@ def _give_up(troubles: Sequence[_Trouble]) -> NoReturn:
             f"{failed}; the fleet is running, but it is starting, too busy or short of sites, so try again later"
         ) from error
     if untrusted:
-        raise NoAnswer(f"{failed}; name the fleet's ca.pem in SSL_CERT_FILE") from error
+        advice = "name the fleet's ca.pem in SSL_CERT_FILE, or the authority of the site's own certificate"
+        raise NoAnswer(f"{failed}; {advice}") from error
     raise NotRunning(f"{failed}; none can be reached: is `overfly up` or `overfly host` running?") from error
 
 

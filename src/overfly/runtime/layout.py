@@ -22,6 +22,7 @@ from overfly.runs.events import EventLog
 from overfly.runtime.etcd.address import MemberAddress
 from overfly.runtime.etcd.owner import Owner
 from overfly.security.identity import Address
+from overfly.security.own_certificate import OwnCertificate
 from overfly.security.trust import AUTHORITY
 
 LOOPBACK = "127.0.0.1"
@@ -185,6 +186,8 @@ class Deployment(Struct, frozen=True):
     """In a cluster, the host of each name in a certificate: of each node, and of each host that only plans."""
     boot_s: float = 0
     """In a cluster, the mission time at which this host has started."""
+    api_certificate: OwnCertificate | None = None
+    """What this host's control sites show their clients, if not the fleet's certificate."""
 
     def __post_init__(self) -> None:
         for node, host in () if self.tls else self.layout.hosts.items():

@@ -36,6 +36,7 @@ class Identity:
     def __init__(self, folder: Path, name: str, reject: Rejections) -> None:
         self.reject = reject
         self._folder, self._name = folder, name
+        self._files = folder / f"{name}.pem", folder / f"{name}.key"
         try:
             self.signing_key = read_control_bundle_key(folder / f"{name}.key")
         except (OSError, ValueError) as error:
@@ -52,10 +53,14 @@ class Identity:
         return self._context(ssl.PROTOCOL_TLS_SERVER)
 
     def for_clients(self) -> ssl.SSLContext:
-        """Return the TLS context of the API, whose clients have tokens in place of certificates."""
-        context = self._context(ssl.PROTOCOL_TLS_SERVER)
-        context.verify_mode = ssl.CERT_NONE
-        context.set_alpn_protocols(["http/1.1"])
+        """Return the TLS context of the API under the fleet's certificate."""
+        try:
+            context = context_for_clients(*self._files)
+            context.load_verify_locations(
+                self._folder / AUTHORITY
+            )  # OpenSSL then sends it after the certificate.
+        except OSError as error:
+            raise self._unusable(error) from None
         return context
 
     async def call(self, service: str, peer: str, address: Address) -> Streams:
@@ -122,24 +127,36 @@ class Identity:
             transport.abort()
 
     def _context(self, side: ssl._SSLMethod) -> ssl.SSLContext:
-        context = ssl.SSLContext(side)
-        context.minimum_version = ssl.TLSVersion.TLSv1_3
-        context.check_hostname, context.verify_mode = False, ssl.CERT_REQUIRED
-        context.set_alpn_protocols([_ALPN])
-        context.options &= ~ssl.OP_ENABLE_MIDDLEBOX_COMPAT
-        if side == ssl.PROTOCOL_TLS_SERVER:
-            context.num_tickets = 0
         try:
-            context.load_cert_chain(self._folder / f"{self._name}.pem", self._folder / f"{self._name}.key")
+            context = _context_with(side, *self._files)
             context.load_verify_locations(self._folder / AUTHORITY)
         except OSError as error:
             raise self._unusable(error) from None
+        context.check_hostname, context.verify_mode = False, ssl.CERT_REQUIRED
+        context.set_alpn_protocols([_ALPN])
         return context
 
     def _unusable(self, error: Exception) -> InputError:
         return InputError(
             f"{self._folder}: needs {AUTHORITY}, {self._name}.pem and {self._name}.key as issued ({error})"
         )
+
+
+def context_for_clients(chain: Path, key: Path) -> ssl.SSLContext:
+    """Return a TLS context for the API, whose clients have tokens in place of certificates."""
+    context = _context_with(ssl.PROTOCOL_TLS_SERVER, chain, key)
+    context.set_alpn_protocols(["http/1.1"])
+    return context
+
+
+def _context_with(side: ssl._SSLMethod, chain: Path, key: Path) -> ssl.SSLContext:
+    context = ssl.SSLContext(side)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.options &= ~ssl.OP_ENABLE_MIDDLEBOX_COMPAT
+    if side == ssl.PROTOCOL_TLS_SERVER:
+        context.num_tickets = 0
+    context.load_cert_chain(chain, key, password="")  # Without one, OpenSSL would ask at the terminal.
+    return context
 
 
 def _protocol_objection(name: str, tls: ssl.SSLObject | None) -> str | None:

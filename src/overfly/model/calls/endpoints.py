@@ -6,6 +6,8 @@ only to a URL that a locked file names. For the sake of other programs, the toke
 """
 
 import fcntl
+import os
+import ssl
 from contextlib import suppress
 from pathlib import Path
 
@@ -24,6 +26,18 @@ class Endpoints(Struct, frozen=True, omit_defaults=True):
     """With https: the certificate to trust. A relative path starts at this file's folder."""
     original: str | None = None
     """With http: the path of the file that the launcher keeps locked, of which this one may be a copy."""
+
+
+def trust_in(ca: str | os.PathLike[str]) -> ssl.SSLContext:
+    """Return a client's TLS context, which trusts the fleet's authority and what SSL_CERT_FILE names.
+
+    A site may show the operator's certificate. The public authorities are not trusted with a token unasked.
+    """
+    context = ssl.create_default_context(cafile=ca)
+    if more := os.environ.get("SSL_CERT_FILE"):
+        with suppress(OSError):  # A site that needs it is then refused, with the advice to set it.
+            context.load_verify_locations(more)
+    return context
 
 
 def held_endpoints(path: Path) -> Endpoints | None:

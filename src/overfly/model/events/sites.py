@@ -184,6 +184,21 @@ class NarrowPath(Event):
     reason: str
 
 
+class CertificateTaken(Event):
+    """A site has begun to serve its API under the operator's certificate, or under a renewed one."""
+
+    level = "info"
+    names: list[str]
+    expires: str
+
+
+class CertificateUnusable(Event):
+    """The operator's certificate for the API has expired, or its files have gone bad. The site keeps what it had."""
+
+    level = "error"
+    reason: str
+
+
 class StoreFailing(Event):
     """Products cannot be put in the object store."""
 

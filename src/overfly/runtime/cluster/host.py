@@ -15,7 +15,7 @@ import asyncio
 import time
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import ExitStack, suppress
-from datetime import datetime
+from datetime import UTC, datetime
 from pathlib import Path
 
 import msgspec
@@ -60,6 +60,7 @@ from overfly.runtime.recorded_fleet import newest_records
 from overfly.runtime.same_world import describe_file, describe_world
 from overfly.runtime.shipping.stock import drop_tables
 from overfly.runtime.stats import Stat
+from overfly.security.own_certificate import OwnCertificate
 from overfly.security.trust import planning_name
 from overfly.workloads.faults import read_faults, read_variation
 
@@ -74,6 +75,7 @@ class HostOptions(Struct, frozen=True):
     faults_path: Path | None
     keep_mb: float
     sync_events: bool
+    api_certificate: OwnCertificate | None = None
 
 
 class Status(Struct, frozen=True):
@@ -111,6 +113,9 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
     for node in set(options.nodes) - set(own.nodes):
         raise InputError(f"--node: {node!r} is not on {own.name}; {suggestion(node, own.nodes)}")
     names = [node for node in bundle.fleet.names if node in (options.nodes or own.nodes)]
+    if options.api_certificate and not set(names).isdisjoint(bundle.fleet.sites):
+        options.api_certificate.check(datetime.now(UTC))
+        options.api_certificate.context()
     faults = read_faults(options.faults_path, bundle.fleet)
     folders = host_folders(data, sync_events=options.sync_events)
     with ExitStack() as held:
@@ -137,6 +142,7 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
             variation=read_variation(options.faults_path),
             fleet_file=file,
             boot_s=start_s,
+            api_certificate=options.api_certificate,
         )
         for name in names:
             maker_keys(deployment, name)  # Otherwise its node would fail at every start.

@@ -6,7 +6,6 @@ They have their own thread and event loop, so that faults are injected on time h
 import asyncio
 import contextlib
 import json
-import ssl
 import threading
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from functools import partial
@@ -21,6 +20,7 @@ from yarl import URL
 from overfly.aio.loop_errors import report_loop_error
 from overfly.model import codec
 from overfly.model.calls.confirming import HEADER, MAX_QUESTIONS, QUESTION, WAITED, confirming
+from overfly.model.calls.endpoints import trust_in
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.fleets.fleet_file import texts_of
 from overfly.model.fleets.new_orbits import NewOrbits
@@ -167,7 +167,7 @@ class Clients:
     async def _play(self) -> None:
         asyncio.get_running_loop().set_exception_handler(report_loop_error)
         deployment = self._deployment
-        trust = ssl.create_default_context(cafile=deployment.authority) if deployment.authority else True
+        trust = trust_in(deployment.authority) if deployment.authority else True
         session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(
                 limit=0, limit_per_host=CONNECTIONS_TO_A_SITE, keepalive_timeout=60, ssl=trust

@@ -44,6 +44,7 @@ from overfly.runtime.node.records_proxy import RecordsServer
 from overfly.runtime.node.witness_stations import WitnessStations
 from overfly.runtime.radio.link_faults import LinkFaults
 from overfly.security.identity import Identity
+from overfly.security.own_certificate import ApiCertificates
 from overfly.security.rejections import Rejections
 from overfly.security.tokens import Tokens
 
@@ -121,13 +122,17 @@ async def run_api_process(
     )
     front = naming_awaited(front, member.awaited_sites)
     front = explaining_loss(front, member.why_lost)
-    api = serve(front, listener, crash, identity if deployment.tls else None)
+    own, address = deployment.api_certificate, deployment.layout.hosts[name]
+    certificates = ApiCertificates(identity, own, address) if own else None
+    tls = certificates.context if certificates else identity.for_clients() if deployment.tls else None
+    api = serve(front, listener, crash, tls)
     try:
         await asyncio.gather(
             member.run(),
             stations.follow_roster(),
             site.run(records, member.sealed_mark),
             api,
+            *([certificates.follow(site.log)] if certificates else []),
             *([desk.run(records)] if desk else []),
         )
     except Exception as error:

@@ -56,5 +56,5 @@ $(READY): pyproject.toml requirements.lock scripts/setup.sh
 
 # Run this after changing the dependencies in pyproject.toml. It needs uv, and keeps the pins that still fit.
 lock:
-	uv pip compile --quiet --universal --python-version 3.11 --extra dev --no-annotate \
+	uv pip compile --quiet --universal --python-version 3.11 --all-extras --no-annotate \
 		--custom-compile-command "make lock" --output-file requirements.lock pyproject.toml

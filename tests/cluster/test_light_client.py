@@ -5,6 +5,7 @@ import subprocess
 import sys
 import tomllib
 from collections.abc import Iterable
+from functools import partial
 from importlib.metadata import distribution
 from pathlib import Path
 
@@ -33,6 +34,26 @@ with Client.from_folder("data", retry_for_s={PATIENCE_WALL_S}) as client:
     client.download_order(client.wait_for_order(order.key).key, "out")
     assert len(list(client.search(in_utm))) == 1
 """
+TERMS = "--any-light --deadline 3d --resolution 1000"
+COMMANDS = f"""
+opportunities --aoi port.geojson
+order mosaic --aoi port.geojson {TERMS} --key job
+order mosaic --bbox 23,37.9,24,38 {TERMS} --key parts
+order change --aoi port.geojson {TERMS} --every week --starts 2027-01-25T00:00 --zone Europe/Athens --key watch
+standing cancel watch
+wait job --download more
+wait parts
+download parts --out more
+order change --aoi port.geojson {TERMS} --since job --dry-run
+status job
+list
+previews job --out more
+explain job
+link parts
+search --aoi port.geojson
+webhook list
+delete job
+"""
 
 
 def install(requirements: Iterable[str], folder: Path) -> None:
@@ -52,16 +73,30 @@ def test_the_light_client_orders_downloads_and_searches(tmp_path: Path) -> None:
     install(project["project"]["dependencies"], packages)
     for source, name in project["tool"]["hatch"]["build"]["targets"]["wheel"]["force-include"].items():
         (packages / name).symlink_to(PROJECT / source)
-    with up(three_site_fleet(tmp_path), tmp_path / "data"):
+    module, function = project["project"]["scripts"]["overfly"].split(":")
+
+    def python(program: str, *words: str, code: int = 0) -> str:
         done = subprocess.run(
-            [sys.executable, "-S", "-c", PROGRAM],
+            [sys.executable, "-S", "-c", program, *words],
             cwd=tmp_path,
-            env={"PYTHONPATH": str(packages)},
+            env={"PYTHONPATH": str(packages), "OVERFLY_DATA": "data"},
             capture_output=True,
             text=True,
         )
-    assert done.returncode == 0, done.stderr
-    assert len(list(tmp_path.glob("out/*.tif"))) == 2
+        assert done.returncode == code and "Traceback" not in done.stderr, done.stderr
+        return done.stdout + done.stderr
+
+    overfly = partial(python, f"from {module} import {function}; {function}()")
+    (tmp_path / "port.geojson").write_text(shapely.to_geojson(shapely.box(23.6, 37.9, 23.7, 38)))
+    with up(three_site_fleet(tmp_path), tmp_path / "data"):
+        python(PROGRAM)
+        assert len(list(tmp_path.glob("out/*.tif"))) == 2
+        for line in COMMANDS.strip().splitlines():
+            overfly(*line.split())
+        assert "ever admitted" in overfly("explain", "nothing", code=4)
+        assert "install overfly in its place" in overfly("explain", "job", "--record", ".", code=1)
+        assert "No such command" in overfly("up", code=2)
+    assert {"job.tif", "parts.joined.vrt"} <= {path.name for path in (tmp_path / "more").iterdir()}
 
 
 def test_the_resolution_that_a_refusal_names_fits_and_a_much_finer_one_does_not(tmp_path: Path) -> None:

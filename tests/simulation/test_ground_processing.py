@@ -7,7 +7,7 @@ from unittest.mock import patch
 
 import pytest
 
-from overfly.cli.display import quote_line
+from overfly.cli.job_text import quote_line
 from overfly.ground.computing import ComputingStation
 from overfly.ground.network.line import Backhaul
 from overfly.ground.network.messages import Resend

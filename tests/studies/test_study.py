@@ -5,6 +5,7 @@ import re
 import signal
 import subprocess
 import sys
+import tomllib
 
 import pandas as pd
 import pytest
@@ -14,6 +15,7 @@ from overfly.cli.app import app
 from overfly.contacts.plan import ContactPlan
 from overfly.model.fleets.fleet_file import load_fleet
 from overfly.studies import run_study
+from overfly.studies.extra import LIBRARIES
 from overfly.studies.paper import plan_on_paper, plan_workload
 from overfly.studies.study import read_study
 from overfly.studies.variants import make_variants
@@ -116,6 +118,16 @@ def test_a_bad_key_ends_the_command_before_anything_is_written(tmp_path):
     assert result.exit_code == 2
     assert "did you mean 'storage_mb'" in result.stderr
     assert not (tmp_path / "out").exists()
+
+
+def test_a_study_without_its_libraries_says_how_to_install_them(tmp_path, monkeypatch):
+    extra = tomllib.loads((SMALL.parents[1] / "pyproject.toml").read_text())["project"][
+        "optional-dependencies"
+    ]
+    assert extra["studies"] == list(LIBRARIES)
+    monkeypatch.setitem(sys.modules, "pyarrow", None)
+    result = overfly("study", *SHORT, "--out", tmp_path / "out")
+    assert result.exit_code == 1 and "needs pyarrow" in result.stderr and "[studies]" in result.stderr
 
 
 def test_nodes_runs_and_other_commands_load_neither_dask_nor_pandas():

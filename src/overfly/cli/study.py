@@ -9,6 +9,7 @@ import typer
 
 from overfly.cli.exits import Exit
 from overfly.cli.options import AsJson, LinkRate, OutputSize, StepTime, given_ranges
+from overfly.studies.extra import require_extra
 
 
 def _what(about: str, *names: str) -> Any:
@@ -70,6 +71,7 @@ def study(
     as_json: AsJson = False,
 ) -> None:
     """Answer "what if?": run variants of a fleet over many seeds, and compare them with confidence intervals."""
+    require_extra()
     from overfly.cli.output import print_json
     from overfly.studies.api import carry_out
     from overfly.studies.output import PAGE

@@ -2,6 +2,8 @@
 
 from typing import TYPE_CHECKING
 
+from overfly.studies.extra import require_extra
+
 if TYPE_CHECKING:
     from overfly.studies.api import run_study
 
@@ -15,6 +17,7 @@ def __getattr__(name: str) -> object:
     but needs neither.
     """
     if name == "run_study":
+        require_extra()
         from overfly.studies.api import run_study
 
         return run_study

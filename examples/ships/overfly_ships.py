@@ -44,9 +44,9 @@ def ships(inputs: Sequence[Raster], context: Context, contrast: int = 20, reach:
 
 
 def _brightest_around(band: NDArray[np.uint8], reach: int) -> NDArray[np.uint8]:
-    """Return for each pixel the greatest value on the square that lies `reach` pixels from it."""
+    """Return for each pixel the greatest value on the square that lies `reach` pixels from it, with 0 outside."""
     (height, width), side = band.shape, 2 * reach
-    padded, brightest = np.pad(band, reach, "edge"), np.zeros_like(band)
+    padded, brightest = np.pad(band, reach), np.zeros_like(band)
     for along in range(side + 1):
         for top, left in ((0, along), (side, along), (along, 0), (along, side)):
             np.maximum(brightest, padded[top : top + height, left : left + width], out=brightest)

@@ -18,6 +18,7 @@ OWN = """import numpy as np
 from overfly.imaging.raster import Band, Layers
 def _padded(pixels):
     return np.pad(pixels, -1)
+@np.errstate(all="ignore")
 def broken(inputs, context):
     return _padded(inputs[0].pixels)
 def doubles(inputs, context, *, label, gain: float = 2):
@@ -32,7 +33,7 @@ def scene(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
     (info := tmp_path / "own-1.dist-info").mkdir()
     (info / "METADATA").write_text("Name: own\nVersion: 1\n")
     (info / "entry_points.txt").write_text(f"[{GROUP}]\nbroken = own_ops:broken\ndoubles = own_ops:doubles\n")
-    write_sea(tmp_path / "sea.tif", (4, 52, 4.06, 52.04), {(4.03, 52.02): 120, (4.005, 52.005): 40})
+    write_sea(tmp_path / "sea.tif", (4, 52, 4.06, 52.04), {(4.03, 52.02): 120, (4.0003, 52.005): 40})
     monkeypatch.syspath_prepend(tmp_path)
     monkeypatch.chdir(tmp_path)
     installed_plug_ins.cache_clear()
@@ -79,7 +80,7 @@ def test_an_error_has_its_traceback_and_the_plug_ins_own_line(capfd: pytest.Capt
     assert result.exit_code == 1 and "failed: ValueError at own_ops.py:4 in _padded: " in result.stderr
     traceback = capfd.readouterr().err
     assert (
-        "line 6, in broken" in traceback and "_arraypad_impl.py" in traceback and "imager.py" not in traceback
+        "line 7, in broken" in traceback and "_arraypad_impl.py" in traceback and "imager.py" not in traceback
     )
 
 

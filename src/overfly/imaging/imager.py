@@ -186,7 +186,8 @@ class Imager:
                 raise
             except Exception as error:
                 print_traceback(error)
-                raise OverflyError(f"the plug-in for {call.op} failed: {described(error)}") from error
+                what = described(error, str(getattr(operation, "__module__", "")))
+                raise OverflyError(f"the plug-in for {call.op} failed: {what}") from error
             plain = check(call.op, result, cost, context, _shots_of(inputs), input_bytes)
             if cost.each_tile and isinstance(plain, Detections):
                 return replace(plain, detector=_detector(self._name_of(call), inputs))

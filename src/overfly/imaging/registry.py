@@ -40,7 +40,8 @@ def find_operation(name: str) -> Operation:
     except Exception as error:
         print_traceback(error)
         raise InputError(
-            f"fleet file, [op] {name}: its plug-in {installed[name].value} cannot be loaded ({described(error)}). "
+            f"fleet file, [op] {name}: its plug-in {installed[name].value} cannot be loaded "
+            f"({described(error, installed[name].module)}). "
             "Mend or reinstall that package."
         ) from error
     return operation

@@ -13,16 +13,16 @@ def print_traceback(error: BaseException) -> None:
         traceback.print_exception(type(error), error, entry)
 
 
-def described(error: BaseException) -> str:
-    """Return the error's type, the last line of the plug-in's own package that it passed, and its message.
+def described(error: BaseException, module: str) -> str:
+    """Return the error's type, the last line that it passed in the package of `module`, and its message.
 
     The message comes last, since a reason may be cut short.
     """
     place, text = "", str(error)
     if entry := _entry(error):
-        own = [it for it in traceback.walk_tb(entry) if _package(it[0]) == _package(entry.tb_frame)]
-        code, line = own[-1][0].f_code, own[-1][1]
-        place = f" at {Path(code.co_filename).name}:{line} in {code.co_name}"
+        passed = list(traceback.walk_tb(entry))
+        frame, line = ([it for it in passed if _package(it[0]) == module.partition(".")[0]] or passed)[-1]
+        place = f" at {Path(frame.f_code.co_filename).name}:{line} in {frame.f_code.co_name}"
     return type(error).__name__ + place + (text and f": {text if text.isprintable() else repr(text)}")
 
 

@@ -18,7 +18,7 @@ from tests.simulation.reading import reader
 
 FIELD = shapely.Point(23.03, 37.9).buffer(0.06)
 NEXT_FIELD = shapely.Point(23.06, 37.9).buffer(0.06)
-POLICY = "[policy.pool]", "repeats = 1", "span_s = 86400", "hold_s = 7200"
+POLICY = "[policy.pool]", "repeats = 1", "reuse = 0", "span_s = 86400", "hold_s = 7200"
 SCALE = "byte_scale = 100"
 """At this, even the `change` of a field has enough pixels to share."""
 

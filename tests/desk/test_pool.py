@@ -20,7 +20,7 @@ CUTS = [Cut((Tile(0.01, 0.01),), (0, 0, 0.1, 0.2), 100)]
 
 
 class MergingWorld(World):
-    fleet = replace(World.fleet, pool=PoolPolicy(repeats=1))
+    fleet = replace(World.fleet, pool=PoolPolicy(repeats=1, reuse=0))
 
     def __init__(self, seed: int = 0, faults: float = 0) -> None:
         self.discarded: set[str] = set()

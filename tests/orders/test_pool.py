@@ -3,6 +3,7 @@
 import math
 from datetime import UTC, datetime
 
+import pytest
 import shapely
 from hypothesis import example, given
 from hypothesis import strategies as st
@@ -22,11 +23,11 @@ TERMS = Terms(start="now", min_sun_elevation_deg=None)
 
 
 class Ground:
-    def __init__(self, *, crowd: int = 3, **terms: object) -> None:
+    def __init__(self, *, crowd: int = 3, reuse: float = 0, **terms: object) -> None:
         self.now_s, self.admits, self.orders = 0.0, True, 0
         self.cells: dict[str, tuple[Job, float]] = {}
         self.cancelled: list[str] = []
-        policy = PoolPolicy(repeats=2)
+        policy = PoolPolicy(repeats=2, reuse=reuse)
         self.pool = Pool(policy, datetime(2027, 1, 4, tzinfo=UTC), self, "ABCDE")
         for _ in range(crowd):
             assert self.order(**terms) == []
@@ -77,6 +78,17 @@ def test_the_cells_of_one_place_go_to_the_same_sites_and_another_place_gets_othe
     [ours], [theirs] = ({ground.cells[key][0].sites for key in keys} for keys in (here, there))
     assert len(ours) == len(theirs) == PoolPolicy().sites
     assert {*ours, *theirs} == set("ABCDE")
+
+
+@pytest.mark.parametrize(("gap_s", "shares"), [(60, True), (3000, False)])
+def test_a_crowd_gets_cells_only_if_more_orders_will_come_before_their_start(
+    gap_s: float, shares: bool
+) -> None:
+    ground, dawn_s, cells = Ground(crowd=0, reuse=PoolPolicy().reuse), 30_000, []
+    for number in range(8):
+        ground.now_s = number * gap_s
+        cells = ground.order(not_before_s=dawn_s - ground.now_s)
+    assert bool(cells) == shares
 
 
 def test_orders_that_do_not_overlap_have_their_own_captures() -> None:

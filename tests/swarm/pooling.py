@@ -20,7 +20,7 @@ from tests.swarm.jobs import Json
 from tests.swarm.reading import watching_sources
 from tests.swarm.trial import Outcome, Trial
 
-EAGER = "pool = { repeats = 2, hold_s = 900 }"
+EAGER = "pool = { repeats = 2, reuse = 0, hold_s = 900 }"
 """A policy by which a handful of orders is a crowd."""
 
 

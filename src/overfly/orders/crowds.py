@@ -1,11 +1,15 @@
 """Remembers where and for when tiles have been ordered, to tell whether a new order meets a crowd."""
 
 import heapq
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from overfly.model.jobs.job import Step
 from overfly.model.policy import PoolPolicy
 from overfly.orders.cells import Cell, Shape
+
+_FORESIGHT = 4
+"""A pace is taken to last for no more than this many times as long as it has been seen."""
 
 
 class Wish(NamedTuple):
@@ -17,6 +21,7 @@ class Wish(NamedTuple):
     is_urgent: bool
     tile_mb: float
     terms: Step
+    placed_s: float
 
 
 class Crowd(NamedTuple):
@@ -48,16 +53,25 @@ class Crowds:
         """Return the other orders nearby with which this one could share."""
         first, repeats, tile_mb = shape.captures[0], 0, wish.tile_mb
         for cell in Cell.at(first.lat, first.lon).around(self._policy.reach_cells):
-            sizes_mb = [
-                it.tile_mb
-                for it in self._wishes.get(cell, {}).values()
-                if abs(it.start_s - wish.start_s) <= self._policy.span_s
-                if it.terms == wish.terms and it.key != wish.key and (it.is_urgent or not only_urgent)
-                if is_about(it.tile_mb, wish.tile_mb)
-                and (it.customer is None or it.customer != wish.customer)
-            ]
+            sizes_mb = [it.tile_mb for it in self._like(wish, cell, only_urgent=only_urgent)]
             repeats, tile_mb = repeats + max(len(sizes_mb) - 1, 0), max([tile_mb, *sizes_mb])
         return Crowd(repeats, tile_mb)
+
+    def to_come(self, wish: Wish, cells: Iterable[Cell], within_s: float, *, only_urgent: bool) -> float:
+        """Return how many more tiles like this one would be ordered in `cells` within that time, at the pace so far."""
+        placed_s = [it.placed_s for cell in cells for it in self._like(wish, cell, only_urgent=only_urgent)]
+        seen_s = wish.placed_s - min(placed_s, default=wish.placed_s)
+        return len(placed_s) * within_s / max(seen_s, within_s / _FORESIGHT, 1)
+
+    def _like(self, wish: Wish, cell: Cell, *, only_urgent: bool) -> list[Wish]:
+        """Return the other orders in a cell with which this one could share."""
+        return [
+            it
+            for it in self._wishes.get(cell, {}).values()
+            if abs(it.start_s - wish.start_s) <= self._policy.span_s
+            if it.terms == wish.terms and it.key != wish.key and (it.is_urgent or not only_urgent)
+            if is_about(it.tile_mb, wish.tile_mb) and (it.customer is None or it.customer != wish.customer)
+        ]
 
 
 def is_about(one_mb: float, other_mb: float) -> bool:

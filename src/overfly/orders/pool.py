@@ -1,7 +1,8 @@
 """The pool of shared tiles: which orders share, which cells serve each, and when a cell is needed no more. No I/O.
 
-An order shares if its place is crowded with orders that repeat each other's ground, or if it needs fewer new cells than
-it has tiles. So a lone order never does, and no rule looks ahead.
+An order shares if it needs fewer new cells than it has tiles. It also does if its place is crowded with orders that
+repeat each other's ground, and they come so fast that its new cells will be used again. So a lone order never shares,
+and no rule knows of later orders.
 
 A cell serves only orders that start no later than it does, so that it is captured after each one's start whatever
 becomes of its plan. That is why a new cell is held for a while: the orders that come meanwhile share it.
@@ -97,7 +98,9 @@ class Pool:
             return order
         self._forget(now_s)
         start_s = start_of(order, self._epoch, placed_s)
-        wish = Wish(start_s, order.key, customer, order.priority == "urgent", shape.tile_mb, shape.terms)
+        wish = Wish(
+            start_s, order.key, customer, order.priority == "urgent", shape.tile_mb, shape.terms, now_s
+        )
         share = self._shares.get(order.key) or self._share(order, shape, wish, now_s)
         self._crowds.add(wish, shape, now_s)
         if share is None:
@@ -156,7 +159,12 @@ class Pool:
             )
 
         found = {cell: next(filter(serves, self._open.get(cell, ())), None) for cell in outlines}
-        if crowd.repeats < policy.repeats and list(found.values()).count(None) >= len(shape.captures):
+        new, tiles = [cell for cell, booking in found.items() if booking is None], len(shape.captures)
+        if len(new) >= tiles and (
+            crowd.repeats < policy.repeats
+            or tiles + self._crowds.to_come(wish, new, cells_start_s - now_s, only_urgent=only_urgent)
+            < policy.reuse * len(new)
+        ):
             return None
         offer = wish._replace(start_s=cells_start_s, tile_mb=_rounded_up(crowd.tile_mb))
         deadline_s = wish.start_s + order.deadline_s - min(policy.merge_s, hold_s) - cells_start_s

@@ -77,7 +77,9 @@ def stations_for(
     )
 
 
-def station_prices(fleet: Fleet, contacts: ContactPlan, ledger: Ledger, from_s: int) -> NDArray[np.float64]:
+def station_prices(
+    fleet: Fleet, contacts: ContactPlan, ledger: Ledger, from_s: int, *, is_ahead: bool
+) -> NDArray[np.float64]:
     """Return what it costs to use each station, for a job whose data begins to move at `from_s`.
 
     The prices are in the units of the objective, and indexed by use and node. A pass also pays the price of link time.
@@ -105,8 +107,9 @@ def station_prices(fleet: Fleet, contacts: ContactPlan, ledger: Ledger, from_s: 
     standing = _standing_passes(fleet, contacts, ledger, from_s, until_s)
     prices[PASSING, satellites:] = policy.pass_time * rise(*standing, count[TRANSMITTER] - bookable)
     prices[BOOKING, satellites:] = policy.antenna_time * idle_s * rise(*own(TRANSMITTER), bookable)
+    line_time = policy.ahead_line_time if is_ahead else policy.line_time
     for use, kind in ((SENDING, LINE_OUT), (RECEIVING, LINE_IN)):
-        prices[use, satellites:] = policy.line_time / count[kind] * rise(*own(kind), count[kind])
+        prices[use, satellites:] = line_time / count[kind] * rise(*own(kind), count[kind])
     prices[PROCESSING, satellites:] = policy.processor_time * rise(*own(PROCESSOR), count[PROCESSOR])
     return prices
 

@@ -90,7 +90,9 @@ def network_for(problem: Problem, start_s: int, end_s: int) -> Network:
         usable=problem.usable,
         satellites=problem.satellites,
         stations=problem.stations,
-        prices=station_prices(problem.fleet, problem.contacts, problem.ledger, start_s),
+        prices=station_prices(
+            problem.fleet, problem.contacts, problem.ledger, start_s, is_ahead=problem.is_ahead
+        ),
         resources=problem.ledger.resources.first,
         parts_per_mb=problem.ledger.resources.parts_per_mb,
         open_guard_s=math.ceil(settings.open_guard_s),

@@ -75,13 +75,16 @@ class Collection:
         return product_at_two(r for r in reports if self._state.has_run_since(r.station, r.at_s))
 
     def awaits_a_site(self, product: Delivery, plan: Plan, due_s: float) -> bool:
-        """Return whether a product that two sites have is still on time on its way to another that the job has named.
+        """Return whether a product that two sites have is still on its way to another that the job has named.
 
-        The job's end would stop that, and its readers' plans count on it. No site is waited for beyond its slots.
+        The job's end would stop that, and each reader would then send the product there by itself. So a site is waited
+        for until its slots are over, and after that while pieces still come and the deadline is far.
         """
         state, awaited = self._state, set(plan.sites).difference(product.sites)
-        is_on_time = state.now_s <= plan.delivery_s + ON_TIME_S < due_s
-        return len(plan.sites) > 2 and is_on_time and any(map(state.membership.hears, awaited))
+        if len(plan.sites) <= 2 or not any(map(state.membership.hears, awaited)):
+            return False
+        is_on_time = _has_first_slots(plan) and state.now_s <= plan.delivery_s + ON_TIME_S < due_s
+        return is_on_time or (self.phase in (Phase.AWAY, Phase.GAINING) and state.now_s < due_s - SLOT_WAIT_S)
 
     def sites_to_name(self, holders: tuple[str, ...]) -> tuple[str, ...]:
         """Return the sites at which a product is to stay, whatever its key says. It has been delivered to `holders`.

@@ -26,17 +26,18 @@ def with_takings(problem: Problem, work: Work) -> Work | None:
     if not all(choices.values()):
         return None
     held_mb, processors = Counter[int](), problem.stations.processors
-    for step in steps:
-        held_mb.update(dict.fromkeys(choices[step.id], math.ceil(step.size_mb)))
+    for step in problem.graph.job.product_steps:
+        held_mb.update(dict.fromkeys(choices.get(step.id) or _holders(work, step), math.ceil(step.size_mb)))
     done_s = {
         site: _done_s(problem, work, site, max(_ready_s(problem, step, site) for step in steps))
-        for site in held_mb
+        for site in set[int]().union(*choices.values())
         if processors[site]
     }
     takings = {}
     for step in steps:
         site = max(
-            choices[step.id], key=lambda site: (processors[site] > 0, held_mb[site], -done_s.get(site, 0))
+            choices[step.id],
+            key=lambda site: (processors[site] > 0, held_mb[site], -done_s.get(site, 0), -site),
         )
         takings[step.id] = Taking(site, _ready_s(problem, step, site))
     taken = {step: problem.graph.artifacts[step].made_at(*taking) for step, taking in takings.items()}
@@ -47,6 +48,12 @@ def with_takings(problem: Problem, work: Work) -> Work | None:
         lasting=work.lasting | taken,
         takings=takings,
     )
+
+
+def _holders(work: Work, step: Step) -> set[int]:
+    """Return the stations that have, or will have, all of a product that a repair need not take again."""
+    artifact = work.available.get(step.id)
+    return set.intersection(*map(set, artifact.holders)) if artifact else set()
 
 
 def _done_s(problem: Problem, work: Work, site: int, from_s: int) -> int:

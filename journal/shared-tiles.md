@@ -14,7 +14,7 @@ the cells of a world grid took a day in daylight from a p95 of 251 minutes to 14
 | Where is a product cut to its order? | In its last step. A `product` step's `outline` travels there in the shots. | Cut before the mosaic, `change` could not repeat the steps for its baseline. |
 | How can `change` read a cell? | The product of one rectified tile now says how it was made. | A `change` in each cell would be shared only among orders of that recipe. |
 | Who pays? | The fleet owns the cells. Each order's quota counts the products that it reads. An analyst's own orders are no crowd for that analyst, since cells have no fair share. | The first order's owner would pay for strangers, and see their ground. |
-| When does a cell's product go? | With the end of its last order. One whose clerk was lost is left to the fleet's expiry. | |
+| When does a cell's product go? | With the end of its last order. Every hour the clerk also deletes those that have lain for an hour and that no job reads. | At first, a lost clerk's cells were left to the fleet's expiry. A tester found 79 and 82 of them after two runs, and without an expiry they stayed for good. |
 | What if a cell is refused, or fails? | The order falls back on its own captures, or fails with the cell's reason. | |
 | Orders with a limit on cloud? | They never share. | A cell that is clear enough as a whole may hide all of a small order. |
 | Parts of under 4,096 pixels at their resolution? | The desk does not share them, and they make no crowd. Their own captures have that many however small they are. `--pool` in a run still shares them: at the default `byte_scale` that is most orders, and the run is there to measure the queues. | Cut from a cell, a plot of 100 m had one pixel. To enlarge it would state a resolution that it lacks. |

@@ -1,10 +1,12 @@
 """Parts that crowd a place share tiles, through lost calls and desks that restart or are the clerk together."""
 
+from collections.abc import AsyncIterator
+
 import pytest
 from msgspec.structs import replace
 
 from overfly.desk import progress
-from overfly.desk.books import area_key
+from overfly.desk.books import Duty, area_key
 from overfly.model import codec
 from overfly.model.calls.principal import POOL, Principal
 from overfly.model.jobs.job import ErrorBody, Job, JobRecord
@@ -37,16 +39,32 @@ class MergingWorld(World):
             replace(record, start_s=record.start_s + is_new * self.admitted[record.key].not_before_s)
         )
 
+    def readers_of(self, key: str) -> list[str]:
+        return [
+            job.key
+            for job in self.merging
+            if any(step.job == key for step in job.product_steps) and not self.latest[job.key].job.ended
+        ]
+
     async def discard(self, key: str, who: Principal) -> None:
         def discard() -> None:
             self.discarded.add(key)
-            self.harmed += [
-                job.key
-                for job in self.merging
-                if any(step.job == key for step in job.product_steps) and not self.latest[job.key].job.ended
-            ]
+            self.harmed += self.readers_of(key)
 
         await self.call(discard)
+
+    async def delete_product(self, key: str, who: Principal) -> bool:
+        def delete() -> bool:
+            if not (readers := self.readers_of(key)):
+                self.discarded.add(key)
+            return not readers
+
+        return bool(await self.call(delete))
+
+    async def jobs_of(self, owner: str, since_s: float) -> AsyncIterator[JobRecord]:
+        for record in await self.call(lambda: [change.job for change in self.latest.values()]):
+            if record.owner == owner and record.submitted_s >= since_s:
+                yield record
 
     async def place(self, key: str, owner: str, **terms: object) -> None:
         given = Terms(start="now", min_sun_elevation_deg=None, deadline_s=86_400, **terms)
@@ -78,6 +96,7 @@ async def test_each_part_has_one_job_and_no_cell_is_discarded_while_one_needs_it
     parts = {order.parts[0].job for order in orders}
     assert {it.job.owner for key, it in world.latest.items() if key not in parts} == {POOL.owner}
     assert world.merging and not world.harmed
+    assert world.discarded >= world.latest.keys() - parts
 
 
 @played
@@ -110,3 +129,20 @@ async def test_a_part_shares_only_if_cells_give_it_the_fewest_pixels(tile_mb: fl
     await world.play(30_000)
     assert [order.status for order in world.books.all(Order)] == ["delivered"] * 3
     assert bool(world.merging) == shares
+
+
+@played
+async def test_the_cells_of_a_lost_clerk_go_once_no_part_reads_them() -> None:
+    world = MergingWorld()
+    for key, owner in zip("abc", ("ada", "ada", "bob"), strict=True):
+        await world.place(key, owner)
+        await world.play(300)
+    while not world.merging:
+        await world.play(10)
+    for site in "abc":
+        world.restart(site)
+    assert not world.discarded
+    await world.play(30_000)
+    assert world.discarded == {step.job for job in world.merging for step in job.product_steps}
+    duty = world.books.get(Duty)
+    assert duty and duty.cells_since_s > max(it.job.submitted_s for it in world.latest.values())

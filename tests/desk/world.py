@@ -180,6 +180,7 @@ class World:
                         0,
                         self.now_s + 3000,
                         owner=who.owner,
+                        submitted_s=self.now_s,
                     )
                 )
             return self.latest[job.key].job

@@ -60,6 +60,8 @@ class Duty(Extensible, frozen=True):
     """The orders have taken in every change of a job up to this one."""
     era: Era = FIRST_ERA
     """The orders have also taken in which of their jobs this era lacks. No change tells of those."""
+    cells_since_s: float = 0
+    """No shared tile that was submitted before this has a product left: see `stray_cells.py`."""
 
 
 Kept = Order | StandingOrder | Webhook | Destinations | Duty

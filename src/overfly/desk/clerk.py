@@ -8,6 +8,7 @@ so none delays another.
 """
 
 import asyncio
+import math
 from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -25,6 +26,7 @@ from overfly.desk.desk_pool import DeskPool
 from overfly.desk.failures import OnBug, contained
 from overfly.desk.periods import due_period, open_periods
 from overfly.desk.series import still_needed
+from overfly.desk.stray_cells import IDLE_S, delete_strays
 from overfly.desk.submitter import Submitter
 from overfly.ground.records.schema import TAKEN_IN
 from overfly.ground.records.strays import are_all_of
@@ -57,6 +59,7 @@ class Clerk:
         """By owner: how many orders beyond `KEPT_ORDERS` their standing orders needed at the last count."""
         self._stood_still = 0, 0
         """The revision of the duty, and for how many rounds it has had it."""
+        self._swept_s = -math.inf
         self._found = set[tuple[Era, str]]()
         """The jobs that a search for forgotten ones has found, so that it goes on where a failure has ended it."""
 
@@ -111,6 +114,9 @@ class Clerk:
     def _start_errands(self, now: datetime) -> None:
         if (duty := self._books.get(Duty)) and (era := self._books.era) and duty.era != era:
             self._start("find forgotten jobs", "", partial(self._take_in_forgotten, era))
+        now_s = (now - self._ground.fleet.epoch).total_seconds()
+        if duty and self._ground.fleet.pool and now_s >= self._swept_s + IDLE_S:
+            self._start("delete stray cells", "", partial(self._delete_strays, duty.cells_since_s, now_s))
         for order in self._books.all(Order):
             if progress.is_over(order, now):
                 self._start("give up", order.key, partial(self._give_up, order, now))
@@ -142,6 +148,11 @@ class Clerk:
 
         if (kind, subject) not in self._errands:
             self._errands[kind, subject] = asyncio.create_task(run())
+
+    async def _delete_strays(self, since_s: float, now_s: float) -> None:
+        since_s = await delete_strays(self._ground, since_s, now_s)
+        await self._books.change(Duty, "", lambda duty: replace(duty, cells_since_s=since_s))
+        self._swept_s = now_s
 
     async def _give_up(self, order: Order, now: datetime) -> None:
         # After a restore, a job may be older than its order, and so lie behind the clerk's cursor.

@@ -138,6 +138,7 @@ A page is *current* if its decision or finding still stands, *replaced* if a lat
 | [the trail and alerts](trail-and-alerts.md) | an audit trail that agrees with the records and does not grow; pausing admission; what to page on | current |
 | [audit](audit.md), [swarm](simulation-swarm.md) | a check that can disagree with the nodes; faults that nobody thought of | current |
 | [checking in batches](checking-in-batches.md) | fitting the check of 90,000 jobs into memory | current |
+| [the desk in the check](the-desk-in-the-check.md) | judging the jobs that no client's history has | current |
 | [damage campaign](damage-campaign.md) | damaging real nodes' files under load, and knowing from outside that they have healed | current |
 | [checks under faults](checks-under-faults.md) | what clients saw of real fleets under faults, bursts, read errors and a proxy | current |
 | [the fault check of the new parts](fault-check-of-the-new-parts.md) | shards, exposures, new orbits and the order desk, as their clients saw them | current |

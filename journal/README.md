@@ -128,6 +128,7 @@ A page is *current* if its decision or finding still stands, *replaced* if a lat
 | [rehearsals](rehearsals.md) | the dry run of an order in parts, and how large a part may be | current |
 | [items and other programs](items-and-other-programs.md) | describing a product where it lies; what GDAL, STAPI's client, ION and webhook receivers need; frozen lenders | current |
 | [schedules and forecasts](schedules-and-forecasts.md) | handing out each node's hours ahead, and taking in denied passes and GRIB | current |
+| [opportunities](opportunities.md), [own certificate](own-certificate.md) | listing overflights off the leader, and ordering one; the API under the operator's certificate | current |
 | [the map](map.md), [habits](habits.md), [paced batches](paced-batches.md) | ordering in a browser; dates, titles and a light client; a batch over its fair share | current |
 | [studies](studies.md) | comparing fleets over seeds, and running them on Dask | current |
 | [the operator's view](the-operators-view.md) | knowing that a host is dead; a rule for what binds; exporting the demand | current |

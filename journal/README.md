@@ -120,7 +120,7 @@ A page is *current* if its decision or finding still stands, *replaced* if a lat
 | [variation](variation.md) | steps, outputs and links that do not keep to their figures, and who is blamed | current |
 | [lateness](lateness.md) | keeping the booked order, and telling a late step or piece from a lost one | current |
 | [plug-ins](plug-ins.md) | running the user's code so that it can fail only its own job | current |
-| [own processing](own-processing.md) | trying a plug-in on a scene, its parameters, and a detector on each tile |
+| [own processing](own-processing.md) | trying a plug-in on a scene, its parameters, and a detector on each tile | current |
 | [paused senders](paused-senders.md) | frozen time that counted as airtime, and a check that missed it | current |
 | **What people touch** | | |
 | [ordering](ordering.md) | areas, dry runs and STAPI | current |

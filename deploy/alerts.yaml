@@ -94,7 +94,7 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: The object store takes no products, and may not be serving the earlier ones.
+          summary: The object store fails, or deletions there have stopped. `overfly status` says which, and what to do.
           runbook: docs/alerts.md#overflystorefailing
 
       - alert: OverflyBackupOld

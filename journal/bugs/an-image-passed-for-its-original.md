@@ -22,6 +22,7 @@ A restart of the processes or containers needs nobody, and neither does a reboot
 | The tenure alone, without the count in the records | It would halve `tenancy.py`. But a snapshot with its memory has the tenure, and only the count finds it while both run. So the file did not shrink. |
 
 **Cost.** After a reboot of all sites' machines at once, nothing is deleted and an alert fires until an operator deletes the mark. On a single machine that is every reboot.
+Only the alert and the log said so at first, and a fleet on one machine seldom has alerts. `overfly status` now says it too, with the object to delete. The deletions that have waited are then made.
 
 **Left.** A snapshot that is resumed with its memory has the same `boot_id`. It is found only if the original has renewed the mark since.
 

@@ -5,9 +5,11 @@ from pathlib import Path
 import pytest
 
 from overfly.ground.products.tenancy import FOLDERS, LOOK_WALL_S, RENEW_WALL_S
+from overfly.reports.status import render
 from tests.simulation.stage import Stage
 from tests.simulation.test_accepted_loss import lose_the_records
 from tests.simulation.test_object_store import answers, staged, until_moved
+from tests.simulation.test_outages import answer
 from tests.simulation.test_removals import core, remove
 
 
@@ -72,6 +74,26 @@ def test_a_copy_deletes_nothing_while_the_original_is_stopped_and_the_original_d
     original.world.bucket.marks.clear()
     play(RENEW_WALL_S, original)
     assert original.world.bucket.objects == {} and troubles(original) == {None}
+
+
+def test_after_a_reboot_of_all_machines_the_status_says_how_to_resume_and_no_deletion_is_forgotten(
+    tmp_path: Path,
+) -> None:
+    def told() -> list[str]:
+        lines = render(answer(stage, core(stage).status.status()), stage.world.fleet.epoch)
+        return [line for line in lines if line.startswith("OBJECT STORE")]
+
+    until_moved(stage := staged(tmp_path))
+    assert told() == []
+    start_again(stage, moved=5)
+    remove(stage, "deleted")
+    play(3 * RENEW_WALL_S, stage)
+    [line] = told()
+    assert "have restarted at once" in line and "delete the object simulated/mark.json" in line
+    assert stage.world.bucket.objects
+    stage.world.bucket.marks.clear()
+    play(RENEW_WALL_S, stage)
+    assert stage.world.bucket.objects == {} and told() == []
 
 
 def test_a_folder_of_an_earlier_release_may_be_shared_until_an_operator_says_otherwise(

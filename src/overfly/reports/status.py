@@ -23,6 +23,8 @@ def render(status: FleetStatus, epoch: datetime) -> list[str]:
         ("SITE", "HOST", "READY"),
         *((it.name, it.host, f"NO: {it.not_ready}" if it.not_ready else "yes") for it in status.sites),
     )
+    for trouble in sorted({it.store_trouble for it in status.sites if it.store_trouble}):
+        lines += [f"OBJECT STORE: {trouble}", ""]
     if status.use:
         rows = (
             (kind, f"{use.mean:.0%}", f"{use.busiest:.0%}", f"{use.bound:.0%}")

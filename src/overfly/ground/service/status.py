@@ -43,6 +43,7 @@ class StatusService:
     _logbook: Logbook
     _why_not_ready: Callable[[], Awaitable[str | None]]
     _down: Callable[[], tuple[str, ...] | None]
+    _store_trouble: Callable[[], str | None]
     _status: Future[FleetStatus] = field(default_factory=Future)
     _asked_s: float = -math.inf
 
@@ -68,10 +69,12 @@ class StatusService:
             told = self._logbook.extract(request.since_s, request.until_s, with_outages=request.with_outages)
         else:
             not_ready, now_s = await self._why_not_ready(), self._host.now()
-            extracts = (
+            refusals, use = (
                 self._logbook.extract(now_s - span_s, now_s) for span_s in (REFUSALS_SPAN_S, USE_SPAN_S)
             )
-            told = SiteWord(not_ready, self._down(), self._hosts.words(), *extracts)
+            told = SiteWord(
+                not_ready, self._down(), self._hosts.words(), refusals, use, self._store_trouble()
+            )
         self._calls.reply(request, Answer(200, body=json.encode(told)))
 
     def _reachable(self) -> list[str]:
@@ -82,10 +85,10 @@ class StatusService:
         told, here, now_s = await _answers(asked, SiteWord), self._host.name, self._host.now()
 
         def site_status(site: str) -> SiteStatus:
+            if word := told.get(site):
+                return SiteStatus(site, self._hosts.host_of(site), word.not_ready, word.store_trouble)
             silence = "it does not answer in time" if site in asked else f"{here} does not hear it"
-            return SiteStatus(
-                site, self._hosts.host_of(site), told[site].not_ready if site in told else silence
-            )
+            return SiteStatus(site, self._hosts.host_of(site), silence)
 
         unread = tuple(site for site in self._fleet.sites if site not in told)
         refusals = joined(now_s - REFUSALS_SPAN_S, now_s, [word.refusals for word in told.values()], unread)

@@ -200,14 +200,14 @@ class CertificateUnusable(Event):
 
 
 class StoreFailing(Event):
-    """Products cannot be put in the object store."""
+    """A site cannot use the object store, or has stopped deleting there. The reason says which, and what to do."""
 
     level = "error"
     reason: str | None
 
 
 class StoreWorking(Event):
-    """Products can be put in the object store again."""
+    """A site can use the object store again."""
 
     level = "info"
     reason: str | None

@@ -38,6 +38,7 @@ class SiteWord(Struct, frozen=True):
     hosts: dict[str, HostWord]
     refusals: Extract
     use: Extract
+    store_trouble: str | None = None
 
 
 class HostStatus(Struct, frozen=True):
@@ -56,6 +57,8 @@ class SiteStatus(Struct, frozen=True):
     host: str
     not_ready: str | None
     """Why it is not ready, as at its `/readyz`, or None if it is."""
+    store_trouble: str | None = None
+    """Why it cannot use the object store, or deletes nothing there."""
 
 
 class FleetStatus(Struct, frozen=True):

@@ -85,14 +85,9 @@ class Up:
         return self.ask("GET", f"/{key}/product").raise_for_status().content
 
     def codes_for(self, token: str) -> set[int]:
-        """Return how the sites answer a token, once all are sure."""
-
-        def codes() -> set[int]:
-            headers = {"Authorization": f"Bearer {token}"}
-            found = {self.http.get(f"{url}/v1/tokens", headers=headers).status_code for url in self.urls}
-            return set() if 503 in found else found
-
-        return eventually(codes, self.launcher)
+        """Return how the sites answer a first token, which takes no read of the records."""
+        headers = {"Authorization": f"Bearer {token}"}
+        return {self.http.get(f"{url}/v1/fleet", headers=headers).status_code for url in self.urls}
 
     def named(self, title: str) -> list[psutil.Process]:
         return survivors(family(self.launcher), title)

@@ -2,6 +2,7 @@
 
 import json
 import random
+from datetime import timedelta
 from pathlib import Path
 
 import httpx
@@ -9,6 +10,7 @@ import msgspec
 import pytest
 import rasterio
 
+from overfly.desk.series import MOST_PERIODS, parts_before
 from overfly.imaging.new_change import LOOKS_TAG, REMOVED_TAG
 from overfly.model import codec
 from overfly.model.calls.principal import Principal
@@ -93,6 +95,58 @@ async def test_an_edit_of_the_pixels_or_the_baseline_begins_a_new_series(
     assert baselines == [(0, True), (-DAY_S, False) if is_new else (0, True)]
     deliver(world, tmp_path, FELLED)
     assert (await new_in(world, periods(world)[1]))[0] == ("marked" if is_new else "no change")
+
+
+def polygon(*ring: tuple[float, float]) -> dict[str, object]:
+    return {"type": "Polygon", "coordinates": [[*ring, ring[0]]]}
+
+
+WITHOUT_A_CORNER = (10, 1), (10.1, 1), (10.1, 1.1), (10.07, 1.1), (10.07, 1.03), (10, 1.03)
+
+
+@pytest.mark.parametrize(
+    ("area", "between"),
+    [
+        (AREA, polygon(*WITHOUT_A_CORNER)),
+        (
+            polygon(*WITHOUT_A_CORNER),
+            polygon(*((round(20.1 - lon, 2), lat) for lon, lat in WITHOUT_A_CORNER)),
+        ),
+    ],
+    ids=["a corner", "its mirror image"],
+)
+@played
+async def test_ground_that_is_cut_out_and_put_back_keeps_its_last_look(
+    tmp_path: Path, area: object, between: object
+) -> None:
+    world, schedule = World(), "FREQ=HOURLY;INTERVAL=4;COUNT=3"
+    order = {"key": "watch", "recipe": "change", "area": area, "schedule": schedule}
+    await ask(world, "POST", "/v1/standing-orders", **order, starts=EPOCH.isoformat())
+    await world.play(2 * HOUR_S)
+    for edited in (between, area):
+        await ask(world, "PATCH", WATCH, area=edited)
+        await world.play(4 * HOUR_S)
+    await world.play(2 * HOUR_S)
+    assert len({part.bbox for period in periods(world) for part in period.parts}) == 1
+    deliver(world, tmp_path, FELLED)
+    (first, second, third), last = world.admitted, periods(world)[2]
+    new = opened((await ask(world, "GET", f"/v1/orders/{last.key}/parts/1/new")).content)
+    whole = opened(world.products[third])
+    assert (await new_in(world, last))[1] == [second, first]
+    assert (new.has_data == marks(whole)).all() and new.has_data.any() and not marks(new).any()
+
+
+@played
+async def test_only_the_latest_periods_are_looked_back_to() -> None:
+    world = await watching(4, 1)
+    await world.play(4 * HOUR_S)
+    [first] = periods(world)
+    *earlier, last = (
+        msgspec.structs.replace(first, key=f"watch-{n}", created=EPOCH + timedelta(days=n))
+        for n in range(100)
+    )
+    found = parts_before(last, 0, [*earlier, last], last.created)
+    assert MOST_PERIODS == 64 and [period for period, _ in found] == earlier[:-65:-1]
 
 
 @played

@@ -3,15 +3,30 @@
 import random
 from pathlib import Path
 
+import numpy as np
 import pytest
 
+from overfly.imaging.camera import window_of
 from overfly.imaging.product import describe
+from overfly.imaging.windows import centres
 from overfly.model.errors import InputError
 from overfly.model.jobs.history import JobHistory, PlacedStep
 from overfly.model.jobs.job import Job, JobRecord
 from overfly.orders.baselines import tiles_in
 from overfly.orders.recipes import Terms, job_over
-from tests.imaging.test_change import all_over, box, fleet_with, marks, opened, ordered, product_of
+from tests.imaging.test_change import (
+    MARKED,
+    SAME,
+    all_over,
+    any_area,
+    box,
+    fleet_with,
+    marks,
+    opened,
+    ordered,
+    product_of,
+    readings,
+)
 from tests.imaging.test_imagery import DAY_S, FELLED, FOREST
 
 
@@ -44,3 +59,42 @@ def test_a_field_has_the_time_of_the_tile_that_it_lies_in_and_is_refused_on_thei
     assert [job_over(it, "change", terms).steps[0].baseline_s for it in fields] == [10, 500]
     with pytest.raises(InputError, match="490 s apart"):
         job_over(box(10.1, 1, 10.2, 1.05), "change", terms)
+
+
+@pytest.mark.parametrize("is_felled_later", [False, True])
+def test_a_change_since_any_cloudy_mosaic_neither_denies_nor_repeats_a_change(
+    tmp_path: Path, is_felled_later: bool
+) -> None:
+    """The forest goes before, between or after the mosaic's captures."""
+    scenes = {"on_2026_06_01": FOREST, "on_2027_01_07" if is_felled_later else "on_2027_01_05": FELLED}
+    planes, draw, said, shares = (
+        {name: all_over(it) for name, it in scenes.items()},
+        random.Random(0),
+        set[int](),
+        [],
+    )
+    for seed in range(12):
+        (folder := tmp_path / str(seed)).mkdir()
+        fleet, tiles = fleet_with(folder, f"dark = false\nseed = {seed}", **planes), any_area(draw)
+        old, new = (Terms(tile_mb=10 ** draw.uniform(3.3, 4.3)) for _ in range(2))
+        first_s = DAY_S + draw.choice([-10, -DAY_S / 2, DAY_S / 2])
+        product = product_of(fleet, mosaic := job_over(tiles, "mosaic", old), first_s, draw, 60)
+        history = history_of(mosaic, *(first_s + 20 * n for n in range(len(tiles))))
+        later = ordered(fleet, tiles, new.since(tiles_in(history)), 4 * DAY_S, draw, steepest_deg=60)
+        lons, lats = centres(later.grid, 10)
+        now = readings(later, lons, lats)
+        is_new, is_old = np.zeros((2, *now.shape), np.bool_)
+        for number, tile in enumerate(tiles):  # Where two tiles overlap, cloud may let either show.
+            west, south, east, north = window_of(tile).bbox
+            is_in = (
+                (west - 0.003 < lons)
+                & (lons < east + 0.003)
+                & (south - 0.003 < lats)
+                & (lats < north + 0.003)
+            )
+            (is_new if is_felled_later or first_s + 20 * number < DAY_S else is_old)[is_in] = True
+        assert (((now == SAME) & ~is_old).sum(), ((now == MARKED) & ~is_new).sum()) == (0, 0)
+        said |= set(now.flat)
+        shares.append(opened(product).has_data.mean())
+    assert said >= ({MARKED} if is_felled_later else {SAME, MARKED})
+    assert any(0.1 < share < 0.9 for share in shares)

@@ -21,7 +21,7 @@ from overfly.model.ports import Entry
 from overfly.security import token_table
 from overfly.security.rejections import LINES_A_MINUTE, Rejections
 from overfly.security.token_table import KEY
-from overfly.security.tokens import FRESH_WALL_S, Tokens, hashes_in
+from overfly.security.tokens import FRESH_WALL_S, Tokens, hashes_in, new_first_token
 from tests.runtime.memory_records import MemoryRecords
 
 ADA, BO = Principal("ada", "analyst"), Principal("bo", "operator")
@@ -162,6 +162,18 @@ def test_changes_to_different_tokens_at_once_ask_each_client_once() -> None:
         holders = [Principal(f"analyst-{number}", "analyst") for number in range(8)]
         await asyncio.gather(*(tokens.add(holder, is_waiting=is_waiting) for holder in holders))
         assert await tokens.holders() == holders and next(asked) == len(holders)
+
+    asyncio.run(scenario())
+
+
+def test_a_first_token_that_was_replaced_is_refused_even_while_the_records_cannot_be_read() -> None:
+    async def scenario() -> None:
+        records, old, new = MemoryRecords(), new_first_token(), new_first_token()
+        ada, site = await Tokens(records, old).add(ADA), Tokens(records, new)
+        records.down = True
+        assert [await site.holder(it.encode()) for it in (old, new)] == [None, FIRST_OPERATOR]
+        with pytest.raises(Unavailable):
+            await site.holder(ada.encode())
 
     asyncio.run(scenario())
 

@@ -6,11 +6,13 @@ from enum import Enum
 from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import get_args
+from unittest.mock import Mock
 
 import pytest
 from msgspec import Struct
 
 from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.jobs.controller import JobController
 from overfly.ground.sequencer.booking.committer import Committer
 from overfly.ground.stream import messages as said
 from overfly.ground.stream.admission import NewJob
@@ -24,6 +26,7 @@ from tests.simulation.test_moves import CROWD, URGENT_S, crowded, everything_wen
 from tests.simulation.test_outages import answer
 from tests.simulation.test_quotas import Services, later, outcomes
 from tests.swarm.apart import keep_apart
+from tests.swarm.trial import raise_internal_error
 
 Patch = pytest.MonkeyPatch
 
@@ -104,6 +107,24 @@ def test_a_job_that_is_refused_for_a_bug_never_reaches_its_shard(
 ) -> None:
     bugs.test_a_job_that_has_a_plan_and_cannot_be_saved_is_refused(tmp_path, monkeypatch)
     assert sent[NewJob] == 1
+
+
+def test_a_bug_in_the_shard_frees_the_plan_that_it_was_given(
+    tmp_path: Path, monkeypatch: Patch, sent: Counter[type]
+) -> None:
+    stage = Stage(tmp_path, chain("a"), chain("b", lon=20))
+    stage.until("booked", job="b")
+    saved = stage.plan("a")
+    stage.listeners.remove(raise_internal_error)
+    with monkeypatch.context() as patch:
+        patch.setattr(JobController, "_save_plan", Mock(side_effect=RecursionError("planted")))
+        stage.strike("dropout", saved.tasks[0].node, for_s=3000)
+        stage.until("failure", kind="internal_error")
+    committer = stage.ground_control.sequencer.committer
+    stage.run(1)
+    assert sent[said.Revert] == 1 and committer.is_current(saved) and "a" not in committer.unsaved
+    stage.until("delivered", job="a")
+    assert sent[said.Revert] == 1
 
 
 def test_the_replica_of_the_fleet_is_as_the_sequencers_own(tmp_path: Path) -> None:

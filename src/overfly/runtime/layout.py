@@ -23,6 +23,7 @@ from overfly.runtime.etcd.address import MemberAddress
 from overfly.runtime.etcd.owner import Owner
 from overfly.security.identity import Address
 from overfly.security.own_certificate import OwnCertificate
+from overfly.security.tokens import FIRST_TOKEN_BYTES
 from overfly.security.trust import AUTHORITY
 
 LOOPBACK = "127.0.0.1"
@@ -206,7 +207,7 @@ class Deployment(Struct, frozen=True):
         Over plain HTTP a client sends it to whoever has the port, so it then holds only for this start.
         """
         return (
-            hmac.digest(self.loopback_key, self.secret, "sha256")[:24].hex()
+            hmac.digest(self.loopback_key, self.secret, "sha256")[:FIRST_TOKEN_BYTES].hex()
             if self.loopback_key
             else self.token
         )

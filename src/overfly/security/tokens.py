@@ -51,6 +51,8 @@ from overfly.model.timeouts import POLL_WALL_S
 from overfly.security.token_table import KEY, ChangedQuota, Slot, Token, TokenTable
 
 FRESH_WALL_S = 1.0
+FIRST_TOKEN_BYTES = 32
+"""No token in the records has this length. So a replaced first token is refused without a read of those."""
 MAX_TOKENS, MOST_AT_ONCE = 20_000, 1000
 _COUNT = count_key("tokens")
 _MOST_LOOKED_BACK = 64
@@ -71,6 +73,10 @@ class _Change(NamedTuple):
 
 def new_token() -> str:
     return secrets.token_hex(24)
+
+
+def new_first_token() -> str:
+    return secrets.token_hex(FIRST_TOKEN_BYTES)
 
 
 def initial_records(tokens: Iterable[TokenHash]) -> dict[str, bytes]:
@@ -144,7 +150,9 @@ class Tokens:
         """Return whose token this is, or None if it is not valid. A holder may be `max_age_wall_s` out of date."""
         if any(hmac.compare_digest(token, first) for first in self._first_tokens):
             return FIRST_OPERATOR
-        return await self.holder_by_hash(hashlib.sha256(token).digest(), max_age_wall_s) if token else None
+        if len(token) in (0, 2 * FIRST_TOKEN_BYTES):
+            return None
+        return await self.holder_by_hash(hashlib.sha256(token).digest(), max_age_wall_s)
 
     def presumed_holder(self, token: bytes) -> Principal | None:
         """Return whose token this is, if the site can say so without a read. No answer or change may rest on that."""

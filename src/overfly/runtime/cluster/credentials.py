@@ -52,7 +52,7 @@ from overfly.runtime.etcd.owner import Owner
 from overfly.runtime.ipn_numbers import has_numbering, note_joined, note_numbering
 from overfly.runtime.migrations.descriptions import founding_fleet, id_of_unnamed_cluster, upgraded_world
 from overfly.runtime.same_world import describe_world
-from overfly.security.tokens import new_token
+from overfly.security.tokens import new_first_token
 from overfly.security.trust import (
     AUTHORITY,
     AUTHORITY_KEY,
@@ -185,7 +185,7 @@ def create(folder: Path, fleet_path: Path, cluster: Cluster) -> HostBundle:
     """Write the operator's bundle for a new cluster, with every host's bundle inside it."""
     if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
         raise InputError(f"{folder}: is not empty; name a new folder, or use `overfly cluster update`")
-    return _issue(folder, fleet_path, replace(cluster, id=secrets.token_hex(8)), new_token())
+    return _issue(folder, fleet_path, replace(cluster, id=secrets.token_hex(8)), new_first_token())
 
 
 def update(
@@ -332,7 +332,7 @@ def renew_for_restore(folder: Path) -> HostBundle:
     """Reissue all host bundles with new keys and a new token, which locks out the nodes from before a restore."""
     bundle = HostBundle.open(folder, any_clock=True)
     cluster = replace(bundle.cluster, restored=datetime.now(UTC), id=bundle.id)
-    return _issue(folder, folder / FLEET, cluster, new_token(), all_named=True)
+    return _issue(folder, folder / FLEET, cluster, new_first_token(), all_named=True)
 
 
 def _world(fleet: Fleet, cluster: Cluster) -> WorldDescription:

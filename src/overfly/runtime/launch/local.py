@@ -24,7 +24,7 @@ from overfly.model.fleets.fleet import Fleet
 from overfly.processes.parallel import usable_cores
 from overfly.runtime.etcd.binary import find_etcd
 from overfly.runtime.layout import ARCHIVE, Deployment, Folders, Layout, lay_out_locally
-from overfly.security.tokens import new_token
+from overfly.security.tokens import new_first_token
 from overfly.security.trust import issue_credentials
 
 
@@ -45,7 +45,9 @@ def deploy_locally(
     etcd, workers = prepare_machine(fleet, stand_ins=stand_ins), planner_workers(fleet)
     layout = lay_out_locally(fleet, held, layout)
     key = None if tls else secrets.token_bytes(32)
-    return Deployment(fleet, layout, folders, token or new_token(), etcd, workers, folders.credentials, key)
+    return Deployment(
+        fleet, layout, folders, token or new_first_token(), etcd, workers, folders.credentials, key
+    )
 
 
 def prepare_machine(fleet: Fleet, *, stand_ins: bool = False) -> Path:

@@ -57,7 +57,7 @@ from overfly.runtime.overrun import FASTEST
 from overfly.runtime.same_world import describe_file, describe_world
 from overfly.runtime.shipping.stock import drop_tables
 from overfly.runtime.stats import NodeStats, Stat
-from overfly.security.tokens import new_token
+from overfly.security.tokens import new_first_token
 from overfly.security.trust import AUTHORITY, AUTHORITY_KEY
 
 STATE = "state.json"
@@ -132,7 +132,7 @@ def up(
             )
             _clear(data, folders)
         else:
-            token, endorsed = new_token() if replaces_token else state.token, state.endorsed
+            token, endorsed = new_first_token() if replaces_token else state.token, state.endorsed
             if (old := state.founding_token or state.token) != token:
                 endorsed |= signed_with(old.encode(), folders)
             deployment = deploy_locally(fleet, folders, held, state.layout, token, tls=tls)
@@ -204,7 +204,12 @@ def prepare_restored(fleet_path: Path, data: Path, from_s: float, fleet_id: str)
     copy_fleet(fleet_path, data)
     with ExitStack() as held:
         state = _State(
-            lay_out_locally(fleet, held), new_token(), describe_world(fleet), None, fleet_id, time.time()
+            lay_out_locally(fleet, held),
+            new_first_token(),
+            describe_world(fleet),
+            None,
+            fleet_id,
+            time.time(),
         )
     write_with_spare(data / _RESUME, repr(from_s).encode())
     write_with_spare(data / STATE, msgspec.json.encode(state))

@@ -25,4 +25,5 @@ Faults and disturbances are written by the harness and not by nodes, so their pa
 ## Old formats
 
 The review named eight files that knew of earlier formats. [The stated fleet file](a-stated-fleet-file.md) removed or moved most of that.
-Two still know: `security/token_table.py` reads the single table of format 5, and `ground/fleet/updates.py` allows for records that name no file's orbits.
+The last two went later. `migrations/tokens.py` moves the single table of format 5 into slots, and the first site that reads the tokens commits that. The leader could not do it, since sites check tokens before any leads.
+`migrations/versions.py` notes the orbits of the latest file that an old release took. The old code held a file against every earlier one's orbits, and the note has only the latest, as for any other fleet.

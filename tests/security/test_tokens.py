@@ -18,6 +18,7 @@ from overfly.model.calls.principal import FIRST_OPERATOR, Principal, Quota, Quot
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
 from overfly.model.future import spawn
 from overfly.model.ports import Entry
+from overfly.runtime.migrations.tokens import token_upgrade
 from overfly.security import token_table
 from overfly.security.rejections import LINES_A_MINUTE, Rejections
 from overfly.security.token_table import KEY
@@ -208,13 +209,17 @@ def test_each_site_has_the_tokens_that_a_plain_table_would_have(seed: int) -> No
                 table.clear()
 
     async def scenario() -> None:
-        sites = [Tokens(records, "root") for _ in range(5)]
+        sites = [Tokens(records, "root", upgrade=token_upgrade) for _ in range(5)]
         for _ in range(150):
             await change(draw.choice(sites), f"n{draw.randrange(6)}")
             ever.update(table)
             site, values = draw.choice(sites), {key: it.value for key, it in records.entries.items()}
             assert [await site.holder(token.encode(), 0) for token in ever] == list(map(table.get, ever))
-            assert {it.holder for it in hashes_in(values)} == set(await site.holders()) == set(table.values())
+            assert (
+                {it.holder for it in hashes_in(values | token_upgrade(values))}
+                == set(await site.holders())
+                == set(table.values())
+            )
             assert sum(key.startswith(KEY) for key in values) <= 1 + 2 * 6
 
     asyncio.run(scenario())

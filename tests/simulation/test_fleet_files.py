@@ -12,6 +12,7 @@ from overfly.ground.fleet.version_records import (
     first_orbits_entry,
     outlook_in,
     read_fleet_records,
+    stem_of,
     writes_for,
 )
 from overfly.ground.records.schema import VERSION
@@ -61,6 +62,21 @@ def test_a_file_that_is_handed_in_again_undoes_no_refresh(
     assert hand_in_file(flight, degrees, antennas).satellites == ()
     assert hand_in_file(flight, degrees, 8).satellites == ()
     assert (flight.almanac.latest, flight.degrees(0, 50_000)) == (4, [0.01])
+
+
+@pytest.mark.parametrize("degrees", [0, 0.02])
+def test_nor_does_one_that_an_earlier_release_took_without_noting_its_orbits(
+    tmp_path: Path, degrees: float
+) -> None:
+    flight = Flight(tmp_path)
+    hand_in_file(flight, degrees, 9)
+    flight.hand_in(0, 0, 0.01)
+    key = f"{stem_of(flight.world.fleet)}.filed"
+    assert flight.world.cluster.get(key)
+    flight.world.cluster.commit({}, {}, (key,))
+    start_on(flight, None)
+    assert hand_in_file(flight, degrees, 9).satellites == ()
+    assert flight.degrees(0, 50_000) == [0.01]
 
 
 def test_a_copy_of_the_first_file_that_is_handed_in_twice_undoes_no_later_file(tmp_path: Path) -> None:

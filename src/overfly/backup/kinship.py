@@ -14,6 +14,7 @@ from overfly.backup.folder import Backup
 from overfly.backup.mention import Mention
 from overfly.ground.records.schema import BACKED_UP
 from overfly.model import codec
+from overfly.runtime.migrations.tokens import token_upgrade
 from overfly.security.tokens import hashes_in
 
 Sign = tuple[Literal["name", "token", "job", "segment", "backup"], object]
@@ -43,7 +44,7 @@ def signs_of_job(mention: Mention) -> Iterator[Sign]:
 
 
 def signs_of_records(records: Mapping[str, bytes]) -> Iterator[Sign]:
-    yield from (("token", it.sha256) for it in hashes_in(records))
+    yield from (("token", it.sha256) for it in hashes_in({**records, **token_upgrade(records)}))
     if BACKED_UP in records:
         yield "backup", codec.decode(records[BACKED_UP], float)
 

@@ -5,8 +5,6 @@
 
 A change writes only the slots that it is about. A slot is emptied and used again, and never deleted, so a mirror can
 follow by reading what has been written since. The checksum tells it when that is not enough, as after an accepted loss.
-
-Up to format 5, the head is itself a table of all tokens. The first change moves those into slots.
 """
 
 import hashlib
@@ -41,7 +39,7 @@ class ChangedQuota(codec.Message, frozen=True):
 
 Slot = Token | ChangedQuota
 _decode = codec.decoder(Slot | None)
-_decode_head = codec.decoder(int | dict[bytes, Principal])
+_decode_head = codec.decoder(int)
 
 
 def _checksum_of(key: str, value: bytes) -> int:
@@ -59,7 +57,6 @@ class TokenTable:
         self._checksums: dict[str, int] = {}
         self._keys: dict[Slot, str] = {}
         self._free = set[str]()
-        self._in_head: list[Token] = []
         self._checksum = 0
         self._take_in(entries)
 
@@ -90,7 +87,7 @@ class TokenTable:
         """Return what to put in the records for a change. The commit must expect the revision of `head`."""
         slots: dict[str, Slot | None] = {self._keys[slot]: None for slot in removed if slot in self._keys}
         free = chain(list(slots), self._free, (f"{KEY}/{number}" for number in count(len(self._slots))))
-        slots.update(zip(free, chain((it for it in self._in_head if it not in removed), added), strict=False))
+        slots.update(zip(free, added, strict=False))
         put = {key: codec.encode(slot) for key, slot in slots.items()}
         return put | {KEY: codec.encode(self._checksum_with(put))}
 
@@ -101,7 +98,7 @@ class TokenTable:
     def _take_in(self, entries: Sequence[Entry]) -> None:
         slots = {entry.key: entry.value for entry in entries if entry.key != KEY}
         self._checksum = self._checksum_with(slots)
-        for gone in filter(None, chain(self._in_head, map(self._slots.get, slots))):
+        for gone in filter(None, map(self._slots.get, slots)):
             self._forget(gone)
         for key, value in slots.items():
             self._slots[key], self._checksums[key] = (slot := _decode(value)), _checksum_of(key, value)
@@ -112,10 +109,6 @@ class TokenTable:
                 self._keys[slot] = key
                 self._learn(slot)
         self.head = next((entry for entry in entries if entry.key == KEY), None)
-        head = self.head and _decode_head(self.head.value)
-        self._in_head = [Token(*pair) for pair in head.items()] if isinstance(head, dict) else []
-        for token in self._in_head:
-            self._learn(token)
 
     def _learn(self, slot: Slot) -> None:
         if isinstance(slot, ChangedQuota):

@@ -60,6 +60,8 @@ _MOST_LOOKED_BACK = 64
 _NAME = re.compile(r"[A-Za-z0-9][\w.@-]{0,63}", re.ASCII)
 
 _IsWaiting = Callable[[], Awaitable[bool]]
+Upgrade = Callable[[Mapping[str, bytes]], Mapping[str, bytes]]
+"""Returns what must be put into some records before this release can read their tokens."""
 
 
 class _Change(NamedTuple):
@@ -69,6 +71,10 @@ class _Change(NamedTuple):
     """What the audit trail is to say of it, for each name that it is about."""
     is_shared: bool = False
     """Whether it is about a team's quota, which may have been changed under the name of any member, even a former."""
+
+
+def no_upgrade(_: Mapping[str, bytes]) -> dict[str, bytes]:
+    return {}
 
 
 def new_token() -> str:
@@ -117,8 +123,10 @@ class Tokens:
         now: Callable[[], float] = lambda: 0.0,
         issued_token: str = "",
         peek: Callable[[str], Entry | None] = lambda _: None,
+        upgrade: Upgrade = no_upgrade,
     ) -> None:
         self._records, self._wall, self._now, self._peek = records, wall, now, peek
+        self._upgrade = upgrade
         self._initial_token = initial_token.encode()
         self._first_tokens = self._initial_token, (issued_token or initial_token).encode()
         self._table = TokenTable()
@@ -400,6 +408,10 @@ class Tokens:
 
     async def _catch_up(self, head: Entry | None) -> None:
         if head != (known := self._table.head):
+            if head and (put := self._upgrade({KEY: head.value})):
+                await awaited(
+                    self._records.commit({KEY: head.revision}, put)
+                )  # It fails if another site was first.
             entries = await awaited(self._records.changed(KEY, known.revision)) if known else []
             if not (known and self._table.follow(entries)):
                 self._table = TokenTable(await awaited(self._records.changed(KEY, 0)))

@@ -29,16 +29,16 @@ from overfly.model.fleets.numbering import Numbering
 from overfly.model.future import spawn
 from overfly.model.jobs.job import Answer
 from overfly.model.operations.outage import PlannedOutage
-from overfly.security.tokens import hashes_in
+from overfly.security.tokens import Upgrade, hashes_in, no_upgrade
 
 
-def backup_routes(site: SiteCore, fleet_id: str = "") -> APIRouter:
+def backup_routes(site: SiteCore, fleet_id: str = "", upgrade: Upgrade = no_upgrade) -> APIRouter:
     routes = APIRouter(prefix="/v1/backup", tags=["operators"], dependencies=[OPERATORS_ONLY])
 
     @routes.get("")
     async def snapshot() -> Response:
         """Get the job records at one moment, with the planned outages and the hashes of the tokens."""
-        return await awaited(spawn(_answer(_snapshot(site, fleet_id))))
+        return await awaited(spawn(_answer(_snapshot(site, fleet_id, upgrade))))
 
     @routes.get("/segments/{number}")
     async def segment(number: int) -> Response:
@@ -64,7 +64,7 @@ async def _answer(reading: Awaitable[object]) -> Response:
     return respond(found) if isinstance(found, Answer) else as_json(200, found)
 
 
-async def _snapshot(site: SiteCore, fleet_id: str) -> Snapshot:
+async def _snapshot(site: SiteCore, fleet_id: str, upgrade: Upgrade) -> Snapshot:
     """Return all that a backup has of the records, from a single read.
 
     So a job that is being archived is either in the snapshot or in a counted segment, and never in both or neither. And
@@ -77,7 +77,7 @@ async def _snapshot(site: SiteCore, fleet_id: str) -> Snapshot:
         its = prefixes_in(part)
         return {key: entry.value for key, entry in entries.items() if key.startswith(its)}
 
-    head, trail = head_of(entries.pop(HEAD, None)), values_in("trail")
+    head, trail, tokens = head_of(entries.pop(HEAD, None)), values_in("trail"), values_in("tokens")
     jobs = [entry for key, entry in entries.items() if key.startswith(JOBS_AND_HEAD)]
     jobs.sort(key=lambda entry: entry.revision)
     return Snapshot(
@@ -87,7 +87,7 @@ async def _snapshot(site: SiteCore, fleet_id: str) -> Snapshot:
         head.count,
         tuple(Change(head.cursor(entry.revision), decode_record(entry.value)) for entry in jobs),
         tuple(codec.decode(value, PlannedOutage) for value in values_in("outages").values()),
-        hashes_in(values_in("tokens")),
+        hashes_in({**tokens, **upgrade(tokens)}),
         pause_of(entries.get(PAUSE)),
         head.era,
         fleet_id,

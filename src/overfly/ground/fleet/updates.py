@@ -171,11 +171,10 @@ class FleetUpdates(NamedTuple):
             orbit = timelines[name][0].orbit
             if update.is_timed and orbit == own[-1].orbit:
                 continue  # It is still the latest word, and is being brought forward.
-            # The file may be an edited copy of the first. Earlier releases did not note which was the latest.
-            earlier = [first[name]] if changes_nodes or not self.filed else []
-            if not self.filed:
-                earlier += (one.orbit for v in self.almanac.with_nodes for one in v.timeline_of(name))
-            if digest_of_orbit(orbit) in (self.filed.get(name), *map(digest_of_orbit, earlier)):
+            digest = digest_of_orbit(orbit)
+            # The file may be an edited copy of the first, which is also the latest until another is handed in.
+            is_as_first = (changes_nodes or not self.filed) and digest == digest_of_orbit(first[name])
+            if is_as_first or digest == self.filed.get(name):
                 del timelines[name]
         return draft.with_timelines(timelines)
 

@@ -8,6 +8,7 @@ they need no migration: see `model/codec.py`.
     pieces.py        signs the pieces on it
     records.py       brings a site's copies of the job records up to date
     versions.py      brings the records of the fleet's versions up to date, for the leader to commit
+    tokens.py        does the same for the records of the tokens, for any site to commit
     folders.py       decides whether a data folder can be opened, and upgrades all its nodes
     descriptions.py  fills in a fleet's state, a host's status and its bundle as they are read
     keys.py          supplies the keys that an old bundle lacks

@@ -19,10 +19,11 @@ from overfly.ground.fleet.version_records import (
     stems_in,
     versions_under,
     waiting_entry,
+    writes_for,
 )
 from overfly.ground.records.schema import LAST_FILE
 from overfly.model import codec
-from overfly.model.fleets.almanac import Almanac, FleetVersion
+from overfly.model.fleets.almanac import Almanac, FleetVersion, digest_of_orbit
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.fleets.kept_orbits import orbit_digests
 from overfly.model.fleets.timeline import spliced
@@ -39,8 +40,20 @@ def upgraded_versions(records: Mapping[str, bytes], fleet: Fleet, now_s: float) 
         drafts = codec.decode(new[f"{own}.planned"], list[FleetVersion])
         new |= waiting_entry(fleet, _as_one(outlook._replace(waiting=None), drafts))
     if outlook.almanac.versions:
-        new = first_orbits_entry(outlook) | new
+        new = first_orbits_entry(outlook) | writes_for(outlook, _with_latest_file(outlook))[0] | new
     return _with_one_earlier_file(new, fleet, now_s)
+
+
+def _with_latest_file(outlook: FleetUpdates) -> FleetUpdates:
+    """Note the orbits of the latest file that was handed in. Only the versions that changed nodes show such files."""
+    given = {
+        name: digest_of_orbit(own[0].orbit)
+        for version in outlook.almanac.with_nodes
+        for name, own in version.timelines().items()
+    }
+    if outlook.filed or not given:
+        return outlook
+    return outlook._replace(filed=orbit_digests(outlook.almanac.roster(outlook.fleet)) | given)
 
 
 def _as_manoeuvre(draft: FleetVersion) -> FleetVersion:

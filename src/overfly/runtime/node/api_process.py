@@ -35,6 +35,7 @@ from overfly.runtime.etcd.copies import RECORDS_FOLDER
 from overfly.runtime.etcd.member import AfterLoss, Disputed, Member, Mended
 from overfly.runtime.etcd.records import EtcdRecords
 from overfly.runtime.layout import Deployment
+from overfly.runtime.migrations.tokens import token_upgrade
 from overfly.runtime.node.desk_process import DeskProcess
 from overfly.runtime.node.disk import DiskReader, read_data, read_labels
 from overfly.runtime.node.disk_errors import end_if_disk_error
@@ -105,7 +106,13 @@ async def run_api_process(
         behind, Deliveries(records, partial(read_data, folder)), partial(_now_s, deployment)
     )
     behind = with_acceptance(behind, member.loss, member.accept_loss, member.refusal)
-    tokens = Tokens(records, deployment.token, issued_token=deployment.issued_token, peek=records.peek)
+    tokens = Tokens(
+        records,
+        deployment.token,
+        issued_token=deployment.issued_token,
+        peek=records.peek,
+        upgrade=token_upgrade,
+    )
     now = partial(_now_s, deployment)
     # A fleet with TLS takes sessions too, since a proxy may offer it to clients over plain HTTP.
     run = name_of_run(deployment.session_key, deployment.loopback_key or deployment.secret)

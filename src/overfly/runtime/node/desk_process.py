@@ -26,6 +26,7 @@ from overfly.processes.forks import how_it_ended, set_title
 from overfly.processes.memory_file import memory_file
 from overfly.processes.spawn import spawn
 from overfly.runtime.layout import Deployment
+from overfly.runtime.migrations.tokens import token_upgrade
 from overfly.runtime.node.frozen import until_frozen
 from overfly.runtime.node.records_proxy import RecordsProxy, RecordsServer
 from overfly.security.tokens import Tokens
@@ -111,7 +112,7 @@ def _run_desk() -> None:
             start.site,
             Books(records),
             ground,
-            Tokens(records, start.token),
+            Tokens(records, start.token, upgrade=token_upgrade),
             Worker(),
             Lookout(fleet, records),
         )

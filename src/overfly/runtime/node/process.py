@@ -45,6 +45,7 @@ from overfly.runtime.etcd.owner import Owner
 from overfly.runtime.joiners import Addresses, HostVersions
 from overfly.runtime.layout import Deployment
 from overfly.runtime.migrations.folders import upgrade_files
+from overfly.runtime.migrations.tokens import token_upgrade
 from overfly.runtime.node.disk_errors import DISK_ERROR, ending_for_disk_errors
 from overfly.runtime.node.lending import Lender, RemotePlanners, sites_apart
 from overfly.runtime.node.logbook_files import keep_logbook, read_pages
@@ -252,9 +253,9 @@ class NodeProcess:
     async def _open_api(
         self, host: SiteProcessHost, core: SiteCore, metrics: Metrics, relay: socket.socket
     ) -> None:
-        tokens = Tokens(host.records, self._deployment.token, now=host.now)
+        tokens = Tokens(host.records, self._deployment.token, now=host.now, upgrade=token_upgrade)
         routes = operator_routes(core, self._contacts, metrics)
-        backups = backup_routes(core, self._deployment.fleet_id)
+        backups = backup_routes(core, self._deployment.fleet_id, token_upgrade)
         api = make_api(core.service, tokens, backups, preview_routes(core.previews), *routes)
         self._api = await answer_relayed(with_right_clock(api, core.membership), relay, host.crash)
 

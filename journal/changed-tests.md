@@ -93,7 +93,7 @@ Four new tests on real processes had races. Only the first was seen to fail, in 
 |---|---|---|
 | the report's use of stores | A mean over the fleet's whole life was 0.00009 before rounding to four places, and fell as the fleet idled. | It takes the samples near a delivery. |
 | an operator sees hosts die | Outages from the host's late start could still be open when it was killed. And the console's ten tries could end before the new leader served. | It waits for both. |
-| shared tiles | An order could be delivered before it was cancelled. | It is cancelled at once. That narrows the race, and does not close it. |
+| shared tiles | An order could be delivered before it was cancelled. | It is cancelled at once. That narrowed the race, which is [closed now](#the-races-of-the-shared-tiles). |
 | an expedited order | Its clients gave up after 30 s. | They have the tests' usual patience. |
 
 ## The changes from `32451362` to `4672dc32`
@@ -123,15 +123,20 @@ The test flipped the job only in the logs, so the sites were right. It now flips
 
 ## The fifteen files that lost most assertions since release 0.3.0
 
-Two reviews (model-run) only read these. Most assertions guarded what has been deleted, or have successors as strict. **These gaps are open:**
+Two reviews (model-run) only read these. Most assertions guarded what has been deleted, or have successors as strict. These gaps were open, and each now has a successor.
 
-| test | what is no longer held |
-|---|---|
-| `imaging/test_change.py`, `test_withheld.py`, `known_issues/test_looks.py` | Haze and roofs are tested only where a scene states its cloud. The hazy edges lost a failing case, which is a known issue without an expected failure. Haze across periods has no test. |
-| `cli/test_orders.py` | `--since` [takes a product's first capture](bugs/since-took-the-first-capture.md) for all tiles. Two tests of a `change` since a mosaic are gone. |
-| the test of 64 looks | `MOST_PERIODS` has no test. |
-| `desk/test_edits.py` | Ground that is cut out and put back has no test at the desk. |
-| `cluster/test_up.py` | A replaced token had to get 401 at once. The test now asks again after a 503. |
-| `simulation/test_products.py` | The baseline is checked only for a punctual capture. |
-| `simulation/test_stream.py` | No test counts `Revert`. |
-| `api/test_api.py` | The expected failure for a call behind a proxy became a stated limit, and was not fixed. |
+| test | what was no longer held | now |
+|---|---|---|
+| `imaging/test_change.py`, `test_withheld.py`, `known_issues/test_looks.py` | Haze and roofs were tested only where a scene states its cloud. The hazy edges had lost a failing case. Haze across periods had no test. | `known_issues/test_unstated_cloud.py` has the old assertions. They pass where the cloud is stated, and **are expected failures where it is not**: the old rule on haze denied real change of its colour. A third of the pixels among roofs are marked, where the old test asked for a tenth. |
+| `cli/test_orders.py` | `--since` [took a product's first capture](bugs/since-took-the-first-capture.md) for all tiles. Two tests of a `change` since a mosaic were gone. | It is fixed, and the test of each tile is back. `imaging/test_change_since.py` has the two. Under a mosaic's cloud the baseline is now the ground of that time, and no older look. |
+| the test of 64 looks | `MOST_PERIODS` had no test. | `test_only_the_latest_periods_are_looked_back_to`. |
+| `desk/test_edits.py` | Ground that is cut out and put back had no test at the desk. | `test_ground_that_is_cut_out_and_put_back_keeps_its_last_look` has both old shapes, and reads the pixels. |
+| `cluster/test_up.py` | A replaced token had to get 401 at once. The test asked again after a 503. | It asks once. A site that could not read the records could not tell such a token from an analyst's. First tokens now have a length of their own, so it can. One from an earlier release still takes a read. |
+| `simulation/test_products.py` | The baseline was checked only for a punctual capture. | The test of a late capture is back. It failed by 50 s, since the client took the planned time. |
+| `simulation/test_stream.py` | No test counted `Revert`. | `test_a_bug_in_the_shard_frees_the_plan_that_it_was_given` counts one, and sees the saved plan in force again. |
+| `api/test_api.py` | The expected failure for a call behind a proxy became a stated limit. | That stands, since no server can tell such a call from one whose client waits. `test_signs_of_life.py` and `test_preconditions.py` hold the promise for clients that confirm their tries or send `If-Match`. |
+
+## The races of the shared tiles
+
+`cluster/test_shared_tiles.py` placed its orders at speed 200, where the cells start 36 s after the first. On busy cores an order could be delivered before it was cancelled, or get other cells, and the leader could be killed when nothing was under way.
+The orders are now placed at speed 5, and the leader is killed there. The fleet then starts again at speed 200, and loses its leader once more. So the test can also assert that the cancelled order shared the cells, and ended as cancelled.

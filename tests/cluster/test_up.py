@@ -85,9 +85,15 @@ class Up:
         return self.ask("GET", f"/{key}/product").raise_for_status().content
 
     def codes_for(self, token: str) -> set[int]:
-        """Return how the sites answer a first token, which takes no read of the records."""
+        """Ask each site once. To refuse a first token that has been replaced, it needs no read of the records."""
         headers = {"Authorization": f"Bearer {token}"}
-        return {self.http.get(f"{url}/v1/fleet", headers=headers).status_code for url in self.urls}
+        return {self.http.get(f"{url}/v1/tokens", headers=headers).status_code for url in self.urls}
+
+    def takes(self, token: str) -> bool:
+        """Return whether every site serves a token, once all can read the records."""
+        return eventually(
+            lambda: None if 503 in (codes := self.codes_for(token)) else codes, self.launcher
+        ) == {200}
 
     def named(self, title: str) -> list[psutil.Process]:
         return survivors(family(self.launcher), title)
@@ -132,7 +138,7 @@ def test_it_carries_on_after_a_stop_and_after_a_kill(tmp_path: Path) -> None:
     with up(fleet, data) as second:
         product = second.product("rotterdam")
         assert first.token != lasting == first_token(data)
-        assert second.codes_for(first.token) == {401} and second.codes_for(lasting) == {200}
+        assert second.codes_for(first.token) == {401} and second.takes(lasting)
         link = httpx.URL(client.link("rotterdam").url).path
         processes = family(second.launcher)
         for process in processes:
@@ -188,7 +194,7 @@ def test_its_token_goes_to_no_stranger_once_it_is_killed_and_can_be_replaced(tmp
             renewed = first_token(data)
         assert select.select(strangers, [], [], 0)[0] == []
     with up(fleet, data) as third:
-        assert third.codes_for(renewed) == {200}
+        assert third.takes(renewed)
     assert lasting not in (data / "state.json").read_text()
 
 

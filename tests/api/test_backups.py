@@ -14,9 +14,11 @@ from overfly.api.operations.backups import _snapshot, backup_routes
 from overfly.ground.records.schema import PAUSE
 from overfly.model import codec
 from overfly.model.calls.audit_log import Act, records_of
+from overfly.model.calls.principal import TOKENS, Principal
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future, spawn
 from overfly.model.operations.pause import Pause
+from overfly.runtime.migrations.tokens import token_upgrade
 from tests.new_orbits import Shift
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_outages import answer
@@ -71,6 +73,14 @@ def test_a_snapshot_shows_one_moment_while_admission_is_paused_and_resumed(tmp_p
     looking = spawn(look())
     stage.run(3000)
     assert looking.done and seen == {True, False}
+
+
+def test_a_snapshot_has_the_tokens_of_an_old_table_that_no_site_has_read_yet(tmp_path: Path) -> None:
+    stage, ada = Stage(tmp_path, chain()), Principal("ada", "analyst")
+    stage.run(300)
+    stage.world.cluster.commit({}, {TOKENS: codec.encode({bytes(32): ada})}, ())
+    site = stage.world.machines[stage.leader()].core
+    assert [it.holder for it in answer(stage, spawn(_snapshot(site, "", token_upgrade))).tokens] == [ada]
 
 
 def test_a_snapshot_tells_which_ipn_numbers_have_been_given_out(tmp_path: Path) -> None:

@@ -64,7 +64,7 @@ async def _answer(reading: Awaitable[object]) -> Response:
     return respond(found) if isinstance(found, Answer) else as_json(200, found)
 
 
-async def _snapshot(site: SiteCore, fleet_id: str, upgrade: Upgrade) -> Snapshot:
+async def _snapshot(site: SiteCore, fleet_id: str, upgrade: Upgrade = no_upgrade) -> Snapshot:
     """Return all that a backup has of the records, from a single read.
 
     So a job that is being archived is either in the snapshot or in a counted segment, and never in both or neither. And

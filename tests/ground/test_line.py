@@ -153,6 +153,21 @@ def test_a_slot_belongs_to_the_later_booking(stale: tuple[str, str]) -> None:
     assert arrived_s["booked since"] <= 52 < arrived_s["given up"]
 
 
+def test_a_piece_that_waits_for_its_receivers_line_holds_up_none_that_goes_elsewhere() -> None:
+    network = Network()
+    network.timeline.run_until(8)
+    for i in range(4):
+        network.send(f"late {i}", C, B, msg.Slot(2 * i, 2 * i + 2, 0), size_mb=25)
+    network.lines[B].grant(msg.AskTurn("fourth", "1", 8, 2, msg.Slot(8, 10, 0), 0, True, None))
+    network.lines[B].grant(msg.AskTurn("fifth", "1", 8, 2, msg.Slot(6, 8, 0), 0, True, None))
+    network.send("waits", A, B, msg.Slot(10, 12, 0), size_mb=25)
+    for i in range(3):
+        network.send(f"elsewhere {i}", A, C, msg.Slot(12 + 2 * i, 14 + 2 * i, 0), size_mb=25)
+    arrived_s = network.played()
+    assert arrived_s["waits"] >= 16
+    assert [arrived_s[f"elsewhere {i}"] for i in range(3)] == pytest.approx([14, 16, 18], abs=0.5)
+
+
 def test_a_piece_that_has_missed_its_slot_takes_none_from_another() -> None:
     network = Network()
     network.timeline.run_until(25)

@@ -10,6 +10,9 @@ delivered products, unless a site's repair is behind: see `products/fetcher.py`.
 repair gives its slot to another job, so of two slots that overlap, the one that was booked later goes first. A turn
 that is refused, or that has no answer, is asked for again.
 
+A turn in a slot may have to wait some seconds for the receiver's line. The sender's line has carried it by then, and
+goes on to the next. If it stood still too, each delay would cause further ones, until full lines lost slots by that.
+
 Plans may have booked all of a line for hours before a site is lost. So a *pressing* copy, of a product that has long
 been at one site, comes before all slots in the time that new jobs must leave to such repairs. A `link_taken` at the
 sender names each job that loses a slot by that.
@@ -158,7 +161,8 @@ class Backhaul:
             self._busy_until_s.pop(queued.crossing.peer, None)
             self._host.at(self._host.now(), self._advance)
         if answer.verdict == "granted":
-            self._out_s = max(self._out_s, answer.until_s)
+            if not queued.slot:
+                self._out_s = max(self._out_s, answer.until_s)
             self._host.at(answer.until_s, partial(self._end_turn, turn))
             return None
         if self._out_s == turn.start_s + turn.duration_s:

@@ -96,6 +96,7 @@ A page is *current* if its decision or finding still stands, *replaced* if a lat
 | [ground records](ground-records.md) | etcd on disks that may be old or empty | **replaced** by [damaged records](damaged-records.md), but for the rules of a start |
 | [archive](archive.md) | keeping etcd small | current |
 | [stations and lines](stations-and-lines.md) | stations that take commands; a line that keeps its rate and its slots | current |
+| [copies and slots on full lines](copies-and-slots-on-full-lines.md) | which lost product goes first; repairs that keep clear of it; why full lines lost slots | current |
 | [damaged records](damaged-records.md) | why etcd only orders commits, and the records are kept beside it | current |
 | [reads through the log](reads-through-the-log.md) | why etcd's own reads are not trusted, and what a barrier costs | current |
 | [one path for products](one-path-for-products.md) | parts, places and the phases of a delivery | current |

@@ -35,7 +35,7 @@ One of those two minutes is `taking_s`, the time that a site is given to read an
 At ten times that rate, 45 minutes of 1,847 tiles and 258 readers filled the lines into the sites. Tiles waited up to six minutes for admission,
 so 172 readers came before their sources and were refused. The other 86 followed their last tile by 2.3 minutes at p50 and 6.9 at p95.
 No job was late, but 32 tiles were named in `delivery_held_up` though no fault had touched them. The same tiles without readers passed the
-check, with 5 such events and not 46. The first slots that were lost had no reader's data near them, and the cause has not been found.
+check, with 5 such events and not 46. The first slots that were lost had no reader's data near them, and the cause was not found then. It was probably that [delays added up on full lines](copies-and-slots-on-full-lines.md).
 
 ## What is left
 

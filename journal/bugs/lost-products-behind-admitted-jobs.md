@@ -26,7 +26,4 @@ The flood was stopped at 3:52, so it was not checked, and its late jobs were not
 
 **Test.** `test_lost_products_take_the_slots_of_jobs_that_have_booked_the_lines_for_hours`.
 
-**Left open.** A site fetches one product at a time. If it comes back empty, it may begin with one that a stand-in has copied. That is not pressing, and
-holds up those that are (`tests/known_issues/test_booked_lines.py`). A site should fetch the products with one holder first, and set aside a fetch that has got another.
-Repairs may still book the kept time, so a job can lose its slots again and again. Of seven random runs with booked lines and the loss, reboot or pause of a site, two met the first problem.
-In another, a job had ten plans, which is past the swarm's bound, and which it does not have without this fix. The other four found nothing, and no job failed in any.
+**Left open.** A product at one site could still wait behind one at two, and a repair could lose its slots again. Both were [fixed later](../copies-and-slots-on-full-lines.md).

@@ -47,4 +47,5 @@ With one site fetching, 112 pieces that were booked in the free time had lost th
 
 ## The flood
 
-FLOOD
+With these changes, `link_taken` named a job about 300 times in the first half hour of pressing, where it had done so 1,209 times. Jobs that read shared tiles still get up to
+a dozen plans or more, since each of their cells that slips costs them one.

@@ -17,10 +17,10 @@ def grown(fragments: int) -> Iterator[None]:
     """Grow each planned piece to fill about so many fragments. The next step takes the growth off again."""
     compute = Imager.compute
 
-    def grow(imager: Imager, op: str, inputs: Sequence[bytes], size_mb: float, *, product: bool) -> bytes:
+    def grow(imager: Imager, op: str, inputs: Sequence[bytes], size_mb: float, **options: object) -> bytes:
         shrunk = [bytes(data).partition(_MARK)[0] for data in inputs]
         growth_bytes = math.ceil(size_mb / imager._settings.piece_mb) * (fragments - 1) * _FRAGMENT_BYTES
-        return compute(imager, op, shrunk, size_mb, product=product) + _MARK + bytes(growth_bytes)
+        return compute(imager, op, shrunk, size_mb, **options) + _MARK + bytes(growth_bytes)
 
     with (
         patch.object(Imager, "compute", grow),

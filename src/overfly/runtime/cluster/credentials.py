@@ -162,7 +162,7 @@ class HostBundle(Struct, frozen=True):
         if not re.fullmatch(r"[!-~]{32,}", token):
             raise InputError(
                 f"{self.folder / _TOKEN}: is not a token of 32 or more characters; copy it from another bundle, or "
-                "make a new one for all hosts, as with `openssl rand -hex 24`"
+                "make a new one for all hosts, as with `openssl rand -hex 32`"
             )
         return token
 

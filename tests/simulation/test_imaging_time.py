@@ -16,9 +16,9 @@ def test_the_bytes_of_a_task_are_made_once_as_it_begins(
     stage, made_s = Stage(tmp_path, chain()), []
 
     def timed(method: Callable[..., bytes]) -> Callable[..., bytes]:
-        def call(*arguments: object, product: bool) -> bytes:
+        def call(*arguments: object, **options: object) -> bytes:
             made_s.append(stage.now_s)
-            return method(*arguments, product=product)
+            return method(*arguments, **options)
 
         return call
 

@@ -1,6 +1,7 @@
 """The sequencer and its shard work as they would in two processes: they share nothing, and their messages take time."""
 
 import gc
+import sys
 from collections import Counter
 from enum import Enum
 from pathlib import Path
@@ -193,7 +194,9 @@ def test_every_kind_of_message_has_one_end_that_takes_it(tmp_path: Path) -> None
         end: set(its._handlers)
         for end, its in zip(ends, (stage.ground_control.sequencer.shards, stage.shard.link), strict=True)
     }
-    requests = {kind.__name__ for kind in Request.__subclasses__() if kind.__module__.startswith("overfly.")}
+    # The codec makes subclasses of its own, for the fields of later releases.
+    declared = (it for it in Request.__subclasses__() if it in vars(sys.modules[it.__module__]).values())
+    requests = {kind.__name__ for kind in declared if kind.__module__.startswith("overfly.")}
     for end, kinds in ends.items():
         assert taken[end] - requests == {kind.__struct_config__.tag for kind in get_args(kinds)} - {
             "Asked",

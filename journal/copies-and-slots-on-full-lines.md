@@ -49,3 +49,12 @@ With one site fetching, 112 pieces that were booked in the free time had lost th
 
 With these changes, `link_taken` named a job about 300 times in the first half hour of pressing, where it had done so 1,209 times. Jobs that read shared tiles still get up to
 a dozen plans or more, since each of their cells that slips costs them one.
+
+One run to its end, with `--pool` and its faults. It had the cells of one place delivered to the same sites, and none of the later changes to shared tiles.
+
+| | `overfly check` | the last second copy | the flood's orders missed | their p50, p95 | the other jobs' p95 |
+|---|---|--:|--:|---|--:|
+| before pressing copies | fails | 3.7 h | 9.2% | 139, 186 min | 118 min |
+| now | passes | 71 min | 14% (70 late, none refused) | 136, 214 min | 102 min |
+
+So the target of 2% is missed by more than before. The likely reason is that 427 GB of copies now cross while the orders are under way, and no longer after them. That was not measured apart.

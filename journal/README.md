@@ -51,7 +51,8 @@ A page is *current* if its decision or finding still stands, *replaced* if a lat
 | [shorter waits](shorter-waits.md) | prices, and the express lane | current |
 | [one search](one-search.md) | overflights, processors and aggregator by one objective; what was tuned, and where the rest of the latency lies | current |
 | [finishing on the ground](finishing-on-the-ground.md) | which jobs get the passes, lines and processors of the stations | current |
-| [shared tiles](shared-tiles.md) | how orders that crowd a place share cells, and why that ends refusals but not waits | current |
+| [shared tiles](shared-tiles.md) | how orders that crowd a place share cells, and why that at first filled the lines | current |
+| [merging where the cells lie](merging-where-cells-lie.md) | three sites for each place, when sharing pays, and the price of lines that are booked ahead | current |
 | [products as inputs](products-as-inputs.md) | how a job reads the product of another, which may be under way, and what keeps that product | current |
 | [moves](moves.md) | which routine jobs make way for an urgent one, and why lost word of it does no harm | current |
 | [exchanges](exchanges.md), [patient work](patient-work.md) | better plans after admission, for urgent jobs and for those that wait | current |

@@ -48,11 +48,7 @@ The pool ends the refusals, but not the waits. **The cameras' queue has become o
 An order reads twice as many cells as it has tiles, and a cell has the size of the largest tile nearby, so it moves about 2.6 times its own bytes. Each cell lies at two sites of five, and each order sends it again.
 By a rough count, the dawn with 20 repeats needs four hours of every site's line.
 
-Three things were not tried, and each would relieve the lines:
-
-- A `product` step with an `outline` could yield only that part. It would halve the bytes, but the contract has it yield the whole size.
-- The cells of one place could all be delivered to the same two sites.
-- A site could keep a product that it has fetched for one reader, for the next.
+[Merging where the cells lie](merging-where-cells-lie.md) has what was done about that, and the rule that has replaced the 60 repeats.
 
 ## An object store that is down
 

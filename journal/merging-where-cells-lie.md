@@ -51,7 +51,18 @@ The dawn on paper. Each row adds to the one before it, but for those in brackets
 
 So the rule for new cells gained nothing at the dawn by itself. It is kept because it saves as many captures with 40% fewer cells over the whole day, which was counted and not played.
 
-SIMULATED
+Simulated with churn. The final code also has the fix for [slots that were lost on full lines](copies-and-slots-on-full-lines.md), so the gains of the last rows are not all this page's.
+
+| | refused | over 150 | over 180 | p95 | the shared orders' p95 | from the last cell to the product: p50, p95 | `overfly check` |
+|---|--:|--:|--:|--:|--:|---|---|
+| the place as it was, stopped at 29:42 | 0 | 27 | 18 | 210 | 147 | | |
+| the place with three sites, to its end | 0 | 26 | 16 | 216 | 143 | 28, 56 | 29 jobs set back without a fault |
+| the place with the final code, to its end | 0 | 25 | 14 | 204 | 110 | 5, 20 | holds |
+| the dawn without the pool, from the earlier page | 94 | 419 | 297 | refused | | | |
+| the dawn as it was, from that page | 1 | 491 | 330 | 255 | | | |
+| the dawn with the final code, stopped at 31:08 | 3 | 299 | 159 | **208** | 192 | 7, 39 | not run |
+
+In a run that was stopped, each order that was under way counts by its latest plan. That was 466 of the dawn's, so its figures may be too good. The dawn without the pool was not played again with the new price.
 
 ## The wrong guesses
 
@@ -61,7 +72,7 @@ SIMULATED
 
 ## What is left
 
-Nearly all of the slow orders now have captures of their own. They are the first 50 or so at a crowded place, which come before anything shows a crowd, and those at places with 20 to 50 orders.
+Four in five of the slow orders now have captures of their own. They are the first 50 or so at a crowded place, which come before anything shows a crowd, and those at places with 20 to 50 orders.
 They wait for cameras. Moving an order that is admitted and still waits into the pool would reach the first kind, and was not built.
 
 `--pool` still shares parts that the desk would not, for having under 4,096 pixels. The contract's rule is MB for each km², which such a part keeps, and its pixels are few only because a run scales its bytes down.

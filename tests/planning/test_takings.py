@@ -26,7 +26,8 @@ def request(key: str) -> PlanRequest:
 
 
 def admit(planner: Planner, request: PlanRequest) -> Plan:
-    assert isinstance(plan := planner.plan(request), Plan)
+    plan = planner.plan(request)
+    assert isinstance(plan, Plan), plan
     planner.ledger.apply([plan.reservations])
     return plan
 

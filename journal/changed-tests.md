@@ -140,3 +140,17 @@ Two reviews (model-run) only read these. Most assertions guarded what has been d
 
 `cluster/test_shared_tiles.py` placed its orders at speed 200, where the cells start 36 s after the first. On busy cores an order could be delivered before it was cancelled, or get other cells, and the leader could be killed when nothing was under way.
 The orders are now placed at speed 5, and the leader is killed there. The fleet then starts again at speed 200, and loses its leader once more. So the test can also assert that the cancelled order shared the cells, and ended as cancelled.
+
+## Before release 0.4.0
+
+A review (model-run) read every test that changed after `ebe961c2`. No limit or seed was loosened, and these are not as they were:
+
+| test | verdict |
+|---|---|
+| `known_issues/test_store_outages.py` | It expected a reader to be delivered after an outage of five hours. A job is given up four hours after its deadline by promise, so that expectation is dropped, and not met. Delivery after four hours is now asserted. |
+| the pool's eager policies in the swarm and on real processes | They have `reuse = 0`, which keeps their workloads as they were. So the default of 5 meets faults only in simulated days. |
+| `cluster/test_shared_tiles.py` | Its orders are placed at speed 5, and the fleet then restarts at 200. It kills the leader twice, but the restart could hide a stall from the first kill. |
+| the check's rules for the desk's jobs | The first form let a booked job vanish after a 503, and skipped all answers. Both are mended, with doctored records. |
+
+`test_upgrade.py` asserts that an old capture ends up in the product. It failed once on two busy cores, and in two of three runs with three fleets on those.
+The old pieces were all found whole, but the late start broke the plan, and capturing again was sooner. The test is unchanged.

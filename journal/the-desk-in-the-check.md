@@ -11,5 +11,5 @@ So the check called each of its jobs never admitted, and a month with standing a
 | **Log `desk_asks` before the call, and `desk_answered` after it** | A call with no answer counts as one that timed out, which the rules already allow for. |
 
 The desk's process has no log, so the site writes both events. The check turns each try that was not refused into a line of the workload.
-All rules on captures, custody, links, stores and the product's bytes then hold the job. The desk's questions are not logged, so the rules on answers do not,
+All rules on captures, custody, links, stores and the product's bytes then hold the job. The desk's questions are not logged, so of its answers only the codes of submissions and cancellations are checked,
 and a pooled part is not compared with its order, as it is under `--pool`.

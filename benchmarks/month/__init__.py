@@ -87,7 +87,7 @@ def live(hosts: Hosts, due: Sequence[Chore], until_s: float, args: argparse.Name
     """Play one life of the fleet, back it up, stop it and merge its record. Return how many things went wrong."""
     life, hours = hosts.life, 24 * args.days
     life.mkdir(exist_ok=True)
-    from_s, last_s = max(0, hosts.now_s()) + 60 * args.speed, until_s - _QUIET_S
+    from_s, last_s = max(0, hosts.now_s() + 60 * args.speed), until_s - _QUIET_S
     jobs = make_workload(args.seed, args.days * args.jobs_a_day, hours, max_tiles=6)
     write_workload(life / "workload.jsonl", [job for job in jobs if from_s <= job.at_s < last_s])
     faults = make_churn(hosts.fleet, args.seed, hours)

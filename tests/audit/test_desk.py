@@ -40,12 +40,27 @@ def test_its_product_is_held_to_its_captures(desk: Draft) -> None:
     desk.breaks(Rule.PRODUCT_BYTES, "but its captures give")
 
 
-def test_it_must_end_unless_the_run_ends_first_or_the_desk_cancels_it(desk: Draft) -> None:
+@pytest.mark.parametrize(
+    ("call", "code", "rule", "saying"),
+    [
+        ("submit", 201, Rule.ANSWER, "already admitted"),
+        ("submit", 500, Rule.ANSWER, "does not allow"),
+        ("cancel", 404, Rule.VANISHED, "was admitted"),
+    ],
+)
+def test_a_wrong_answer(desk: Draft, call: str, code: int, rule: Rule, saying: str) -> None:
     ask(desk, 10, 201)
+    ask(desk, 50, code, call)
+    desk.breaks(rule, saying)
+
+
+@pytest.mark.parametrize("code", [201, None])
+def test_it_must_end_unless_the_run_ends_first_or_the_desk_cancels_it(desk: Draft, code: int | None) -> None:
+    ask(desk, 10, code)
     desk.drop("delivered")
     desk.events = [line for line in desk.events if line.get("step") is None]
     desk.passes()
-    desk.log(200_000, "beta", "started")
+    desk.log(26_000, "beta", "started")
     assert "never ended" in str(desk.verdict().violations)
     ask(desk, 100, 200, "cancel")
     assert "never ended" not in str(desk.verdict().violations)

@@ -41,8 +41,9 @@ def test_gdal_trusts_a_link_and_a_renewal_needs_no_restart(
             return False
 
         authority.issue(*addresses)
-        eventually(is_untrusted)
         monkeypatch.setenv("SSL_CERT_FILE", str(authority.root))
+        eventually(is_untrusted)
+        monkeypatch.setenv("OVERFLY_API_CA", str(authority.root))
         monkeypatch.setenv("CURL_CA_BUNDLE", str(authority.root))
         with hosts.client() as client:
             assert client.wait("port").status == "delivered"

@@ -4,15 +4,15 @@ A 503 and a timeout are always allowed. After either, a submission may or may no
 """
 
 from overfly.audit.context import Audit
-from overfly.audit.events import Call, Delivered, Failed
+from overfly.audit.events import Booked, Call, Delivered, Failed
 from overfly.audit.job_log import ANSWERED, ENDINGS, JobLog, status_shown
 from overfly.audit.removals import removable_s
 from overfly.audit.tolerance import SKEW_S
 from overfly.audit.verdict import Rule
 from overfly.model.jobs.job_format import fingerprint
-from overfly.workloads.workload import MAX_TAIL_S
 
 _UNKNOWN = (None, 503)
+_GIVEN_UP_S = 4 * 3600
 _CODES = {"submit": ANSWERED, "status": (200, 404), "product": (200, 404, 409), "cancel": (200, 404, 409)}
 
 
@@ -39,12 +39,24 @@ def check_answers(audit: Audit, log: JobLog) -> None:
 
 
 def _check_desk_job(audit: Audit, log: JobLog) -> None:
-    """The desk's questions are not logged, and the run does not wait for its jobs."""
-    is_overdue = log.due_s + MAX_TAIL_S < audit.record.end_s
-    if log.admission and log.ending is None and is_overdue and not audit.ends_without_control:
-        audit.flag(
-            Rule.VANISHED, f"job {log.key}: admitted at {log.admission.returned:.1f} s, and never ended"
-        )
+    """Only the codes of the desk's changes are logged, and the run does not wait for its jobs."""
+    name = f"job {log.key}"
+    _check_reasons(audit, log)
+    for call in log.calls:
+        if call.code == 404 and _admitted_before(log, call):
+            audit.flag(Rule.VANISHED, f"{name}: {call} got 404, but the job was admitted")
+        elif call.code not in (*_UNKNOWN, *_CODES[call.call]):
+            audit.flag(Rule.ANSWER, f"{name}: {call} got {call.code}, which the API does not allow")
+    if sum(call.code == 201 for call in log.submits) > 1:
+        audit.flag(Rule.ANSWER, f"{name}: got 201, but the key was already admitted")
+    is_overdue = log.due_s + _GIVEN_UP_S + audit.tolerance.act_s < audit.record.end_s
+    if (
+        (log.admission or log.all(Booked))
+        and not log.ending
+        and is_overdue
+        and not audit.ends_without_control
+    ):
+        audit.flag(Rule.VANISHED, f"{name}: was due at {log.due_s:.1f} s, and never ended")
 
 
 def _wrong_removal(audit: Audit, log: JobLog, call: Call) -> str | None:
@@ -127,11 +139,17 @@ def _check_submitted(audit: Audit, log: JobLog) -> None:
         audit.flag(Rule.ANSWER, f"job {log.key}: a submission was never answered")
 
 
-def _check_ended(audit: Audit, log: JobLog) -> None:
-    name = f"job {log.key}"
+def _check_reasons(audit: Audit, log: JobLog) -> None:
     for event in log.all(Failed):
         if not event.reason:
-            audit.flag(Rule.VANISHED, f"{name}: {event.node} gave it up at {event.t:.1f} s with no reason")
+            audit.flag(
+                Rule.VANISHED, f"job {log.key}: {event.node} gave it up at {event.t:.1f} s with no reason"
+            )
+
+
+def _check_ended(audit: Audit, log: JobLog) -> None:
+    name = f"job {log.key}"
+    _check_reasons(audit, log)
     if log.events and not log.admission and all(call.code in (409, 422) for call in log.submits):
         first = log.events[0]
         audit.flag(Rule.ANSWER, f"{name}: never admitted, but {first.node} worked on it at {first.t:.1f} s")

@@ -11,6 +11,8 @@ from overfly.audit.events import Call, DeskAnswered, DeskAsks
 from overfly.audit.tolerance import SKEW_S
 from overfly.workloads.workload import Submission
 
+_REFUSED = {"submit": (403, 409, 422, 429), "cancel": (403, 429)}
+
 
 class DeskCalls(NamedTuple):
     lines: list[Submission]
@@ -30,7 +32,7 @@ def desk_calls(events: Sequence[DeskAsks | DeskAnswered], first_line: int, end_s
         if answer := next((it for it in later if abs(it.asked_s - asks.t) <= SKEW_S), None):
             later.remove(answer)
             call.returned, call.code = answer.t, answer.code
-        if call.code is not None and 400 <= call.code < 500:
+        if call.code in _REFUSED[asks.call]:
             continue
         if asks.call == "submit":
             call.line = first_line + len(found.lines)

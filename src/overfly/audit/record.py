@@ -269,7 +269,8 @@ def read_record(folder: Path, only: str | None = None) -> Record:
     if submitted_path:
         record.workload, record.pooled_run = as_run(record.workload, submitted, calls, record.pooled)
     desk = desk_calls(record.desk, len(record.workload), record.end_s)
-    record.desk_jobs = frozenset(key_of(line.job) or "" for line in desk.lines)
+    played = {key_of(line.job) for line in record.workload}
+    record.desk_jobs = frozenset(key_of(line.job) or "" for line in desk.lines) - played
     record.workload += desk.lines
     record.calls = sorted(record.calls + desk.calls, key=attrgetter("sent"))
     almanac = Almanac(_read_versions(folder, record))

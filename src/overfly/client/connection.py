@@ -83,8 +83,8 @@ class Connection:
     ) -> None:
         """Set up a client for these URLs.
 
-        HTTPS trusts `ca`, which is the fleet's ca.pem, and what SSL_CERT_FILE names. With neither, it trusts the
-        public authorities.
+        HTTPS trusts `ca`, which is the fleet's ca.pem, and what OVERFLY_API_CA names. Without `ca`, it trusts what
+        SSL_CERT_FILE names, or else the public authorities.
         """
         if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
             raise InputError(
@@ -295,7 +295,10 @@ def _give_up(troubles: Sequence[_Trouble]) -> NoReturn:
             f"{failed}; the fleet is running, but it is starting, too busy or short of sites, so try again later"
         ) from error
     if untrusted:
-        advice = "name the fleet's ca.pem in SSL_CERT_FILE, or the authority of the site's own certificate"
+        advice = (
+            "with --url, name the fleet's ca.pem in SSL_CERT_FILE; "
+            "with --data, name the authority of the site's own certificate in OVERFLY_API_CA"
+        )
         raise NoAnswer(f"{failed}; {advice}") from error
     raise NotRunning(f"{failed}; none can be reached: is `overfly up` or `overfly host` running?") from error
 

@@ -29,12 +29,13 @@ class Endpoints(Struct, frozen=True, omit_defaults=True):
 
 
 def trust_in(ca: str | os.PathLike[str]) -> ssl.SSLContext:
-    """Return a client's TLS context, which trusts the fleet's authority and what SSL_CERT_FILE names.
+    """Return a client's TLS context, which trusts the fleet's authority and what OVERFLY_API_CA names.
 
-    A site may show the operator's certificate. The public authorities are not trusted with a token unasked.
+    A site may show the operator's certificate. SSL_CERT_FILE does not count, since many machines have it name all the
+    public authorities, and those are not trusted with a token unasked.
     """
     context = ssl.create_default_context(cafile=ca)
-    if more := os.environ.get("SSL_CERT_FILE"):
+    if more := os.environ.get("OVERFLY_API_CA"):
         with suppress(OSError):  # A site that needs it is then refused, with the advice to set it.
             context.load_verify_locations(more)
     return context

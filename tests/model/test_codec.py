@@ -77,6 +77,15 @@ def test_an_earlier_release_rewrites_a_later_one_s_data_without_loss() -> None:
     assert rewritten == replace(LATER, trip=replace(LATER.trip, hours=5.0, start=LaterSpot("top", 900)))
 
 
+def test_a_decoder_for_one_type_keeps_unknown_fields_and_tells_of_unknown_kinds() -> None:
+    for encode, make in ((codec.encode, codec.decoder), (codec.encode_bare, codec.bare_decoder)):
+        decode = make(Go | Stay)
+        assert decode(encode(Go(Trip(Spot("peak"))))) == Go(Trip(Spot("peak")))
+        assert make(LaterGo)(encode(decode(encode(LATER)))) == LATER
+        with pytest.raises(UnknownKind):
+            decode(encode(Return(3.0)))
+
+
 def test_a_later_release_reads_an_earlier_one_s_data_with_its_defaults() -> None:
     go = codec.decode(codec.encode(Go(Trip(Spot("peak")))), LaterGo | Return)
     assert go == LaterGo(LaterTrip(LaterSpot("peak", 0)))

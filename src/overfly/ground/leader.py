@@ -49,11 +49,13 @@ class Leader:
 
     def handle(self, message: msg.Message) -> None:
         sequencer = self.sequencer
-        if isinstance(message, msg.Heartbeat) and not self.state.is_as_told(message):
-            self.state.tell_of_stations()
-            sequencer.succession.hear(message)
         match message:
-            case msg.MissedPass() | msg.Alarm() | msg.Heartbeat():
+            case msg.Heartbeat():
+                if not self.state.is_as_told(message):
+                    self.state.tell_of_stations()
+                    sequencer.succession.hear(message)
+                sequencer.watch.hear_heartbeat(message)
+            case msg.MissedPass() | msg.Alarm():
                 sequencer.watch.hear(message)
             case msg.Downlinked() | msg.StationTelemetry() | msg.StationReport():
                 sequencer.reception.hear(message)

@@ -59,6 +59,7 @@ from overfly.model.ports import ShardHost, SiteHost, StationHost
 from overfly.resources.utilization import use_of
 
 _FOR_PREVIEWS = msg.KeepPreview, msg.ListPreviews, msg.FetchPreview
+_FOR_THE_LEADER = msg.Admit | msg.DryRun | msg.Cancel | msg.AskRuns | msg.GiveUpArchive | msg.OperatorMessage
 _FOR_STATUS = msg.AskSite, msg.AskLogbook
 
 
@@ -257,16 +258,13 @@ class SiteCore(StationCore):
         return list(self.leader.sequencer.jobs.saved) if self.leader else super().jobs()
 
     def handle(self, message: msg.Message) -> None:
+        if isinstance(message, msg.Heartbeat):
+            super().handle(message)
+            return self._hear_heartbeat(message)
         hardware = self.fleet.capabilities
         super().handle(message)
         if isinstance(message, msg.Versions) and self.leader and self.fleet.capabilities != hardware:
             self.leader.term.resign()  # Only a later leader can have sent that.
-        if isinstance(message, msg.Heartbeat):
-            self._election.hear(message)
-            if message is self.membership.lead and message.station != self.host.name:
-                self._follower.hear(message.jobs)
-            if self._tenancy and message.station in self.fleet.sites:
-                self._tenancy.hear(message.station, message.tenure)
         if isinstance(message, msg.Admit) and self.calls.is_repeat(message.caller, message.call_id):
             return
         if isinstance(message, msg.FetchSegment):
@@ -282,13 +280,17 @@ class SiteCore(StationCore):
         else:
             self._to_leader(message)
 
+    def _hear_heartbeat(self, beat: msg.Heartbeat) -> None:
+        if beat.station in self.fleet.sites:
+            self._election.hear(beat)
+            if beat is self.membership.lead and beat.station != self.host.name:
+                self._follower.hear(beat.jobs)
+            if self._tenancy:
+                self._tenancy.hear(beat.station, beat.tenure)
+        self._election.to_leader(beat)
+
     def _to_leader(self, message: msg.Message) -> None:
-        if self._election.to_leader(message):
-            return
-        if isinstance(
-            message,
-            msg.Admit | msg.DryRun | msg.Cancel | msg.AskRuns | msg.GiveUpArchive | msg.OperatorMessage,
-        ):
+        if not self._election.to_leader(message) and isinstance(message, _FOR_THE_LEADER):
             self.calls.reply(message, UNSURE)
 
     def full_disks(self) -> tuple[str, ...]:

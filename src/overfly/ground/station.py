@@ -140,7 +140,7 @@ class StationCore(Agent):
     def _compare_clocks(self, beat: msg.Heartbeat) -> None:
         """Shut a station out while its clock is ahead. The times that it tells would hide all earlier ones."""
         ahead_s = max(beat.boot_s, beat.linked_s, beat.sent_s) - self.host.now()
-        if ahead_s <= tolerated_s(self.host):
+        if ahead_s <= 0 or ahead_s <= tolerated_s(self.host):
             self.membership.ahead.discard(beat.station)
         elif beat.station not in self.membership.ahead:
             self.membership.ahead.add(beat.station)
@@ -154,7 +154,7 @@ class StationCore(Agent):
         match message:
             case msg.Heartbeat():
                 self.freshness.notice_thaw()
-                before = self.membership.lead if self.membership.leader else None
+                before = self.membership.lead if message.term and self.membership.leader else None
                 self.membership.hear(message)
                 self._beat_if_clock_stands(message)
                 if message is self.membership.lead and (before is None or message.term != before.term):

@@ -134,7 +134,23 @@ def decoder(kind: type[T]) -> Callable[[bytes], T]: ...
 def decoder(kind: object) -> Callable[[bytes], Any]: ...
 def decoder(kind: object) -> Callable[[bytes], Any]:
     """Return `decode` for one type."""
-    return lambda data: decode(data, kind)
+    with_stamp = bare_decoder(_stamped(kind))
+    return lambda data: with_stamp(data)[2]
+
+
+def bare_decoder(kind: object) -> Callable[[bytes | memoryview], Any]:
+    """Return `decode_bare` for one type. It looks that up once, since a large union is slower to hash than to read."""
+    quick = None
+
+    def decode_it(data: bytes | memoryview) -> Any:
+        nonlocal quick
+        quick = quick or _decoder(kind)
+        try:
+            return quick(data)
+        except ValidationError:
+            return _read(msgpack.decode(data), kind, _convert)
+
+    return decode_it
 
 
 def stamp_of(data: bytes | memoryview) -> Stamp:

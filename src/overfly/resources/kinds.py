@@ -76,6 +76,12 @@ class Resources:
             for name, node in fleet.capabilities.items()
             if name not in first or node.storage_mb != first[name].storage_mb
         }
+        self.unresized = (
+            {name: number for name, number in self.number.items() if name not in self._resized_mb}
+            if self._resized_mb
+            else self.number
+        )
+        """The part of `number` whose stored ids need no `read_id`, since their shares count as they are."""
 
     def stored_id(self, number: int) -> str:
         """Return a resource's id for a reservation. A store's has its size, unless that is as in the first version."""

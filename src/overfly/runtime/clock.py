@@ -174,7 +174,7 @@ class MissionClock:
     @property
     def speed(self) -> float:
         """The present speed, or while the clock is stopped, the speed at which it will go on."""
-        return self._rate()[3] or _NUMBER.unpack_from(self._page, _PACE_AT)[0]
+        return self._rates[self._page[_IN_FORCE]]()[3] or _NUMBER.unpack_from(self._page, _PACE_AT)[0]
 
     @property
     def full_speed(self) -> float:

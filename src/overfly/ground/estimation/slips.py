@@ -10,6 +10,8 @@ distribution, and needs no setting for a fleet or a rate of faults.
 
 import math
 
+import numpy as np
+
 from overfly.model.codec import Extensible
 from overfly.model.jobs.history import Revision
 from overfly.model.jobs.job import JobRecord
@@ -52,7 +54,8 @@ class Slips(Extensible):
         """Return the time by which a job that starts at `start_s` is delivered nine times in ten, under this plan."""
         slips, ahead_s = self._of_its_kind(revision), _ahead_s(revision, start_s)
         count = max(int(_NEAREST_SHARE * len(slips)), _LEAST_NEAREST)
-        nearest = sorted(slips, key=lambda slip: abs(slip.ahead_s - ahead_s))[:count]
+        gaps_s = abs(np.array([slip.ahead_s for slip in slips]) - ahead_s)
+        nearest = map(slips.__getitem__, gaps_s.argsort(kind="stable")[:count].tolist())
         shares = sorted(slip.slip_s / slip.ahead_s for slip in nearest)
         rank = math.ceil(MET_SHARE * (len(shares) + 1))
         share = shares[rank - 1] if rank <= len(shares) else max([_FIRST_GUESS, *shares])

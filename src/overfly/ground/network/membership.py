@@ -106,7 +106,7 @@ class Membership:
     def hear(self, beat: Heartbeat) -> None:
         now_s = self._host.now()
         self._leads_s[beat.station] = beat.sent_s - now_s
-        if self._is_one_way(beat):
+        if self._is_one_way(beat, now_s):
             return
         heard_s = self._heard_s.get(beat.station, -math.inf)
         is_known_site = beat.station in self._boot_s and beat.station in self._sites
@@ -170,13 +170,15 @@ class Membership:
         unheard_s = self._host.now() - self._host.frozen_s - max(beat.boot_s, self._started_s)
         return unheard_s > FIRST_BEAT_WALL_S * self._host.speed
 
-    def _is_one_way(self, beat: Heartbeat) -> bool:
+    def _is_one_way(self, beat: Heartbeat, now_s: float) -> bool:
         """Note a heartbeat's arrival, and return whether its sender has for a while not heard this station.
 
         The first heartbeats after a pause or a partition say so too, but are soon followed by others.
         """
-        sender, now_s = beat.station, self._host.now()
-        hears_no_site = sender != self._host.name and {sender, *beat.unheard} >= set(self._sites)
+        sender = beat.station
+        hears_no_site = (
+            bool(beat.unheard) and sender != self._host.name and {sender, *beat.unheard} >= set(self._sites)
+        )
         is_deaf = self._host.name in beat.unheard or hears_no_site
         if not (is_deaf and self._is_recent(self._arrived_s.get(sender, -math.inf))):
             self._deaf_since_s.pop(sender, None)
@@ -419,8 +421,10 @@ class Membership:
 
     def spare_bytes(self) -> dict[str, float]:
         """Return what the disk of each station that is up has to spare."""
-        unheard = self._unheard()
-        return {station: spare for station, spare in self._spare_bytes.items() if station not in unheard}
+        spare = self._spare_bytes.copy()
+        for station in self._unheard():
+            spare.pop(station, None)
+        return spare
 
     def are_placing(self) -> bool:
         """Return whether any site may be about to ask others to keep products for which it has no room."""

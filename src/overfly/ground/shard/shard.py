@@ -49,6 +49,8 @@ from overfly.model.jobs.job import Answer
 from overfly.model.ports import ShardHost
 from overfly.model.timeouts import HUNG_WALL_S, PATIENCE_WALL_S, STUCK_WALL_S
 
+_decode_change = codec.bare_decoder(AnyChange)
+
 
 class Shard:
     def __init__(self, host: ShardHost, fleet: Fleet, contacts: ContactPlan) -> None:
@@ -118,7 +120,7 @@ class Shard:
         """A driver may bring the next batch while a change is applied, in answer to what that has caused."""
         self._unapplied += batch.encoded
         while self._unapplied:
-            self._apply(codec.decode_bare(self._unapplied.popleft(), AnyChange))
+            self._apply(_decode_change(self._unapplied.popleft()))
 
     def _apply(self, change: AnyChange) -> None:
         if isinstance(change, Heard) and change.boot_s > self.state.detector.boot_s(change.node):

@@ -1,10 +1,11 @@
 """Tells a process that has been stopped from one that is only slow. Linux only."""
 
 import asyncio
-from pathlib import Path
+import os
 
 from overfly.model.timeouts import BEAT_WALL_S
 
+_STAT_BYTES = 4096
 _SAMPLES = 8
 """Samples are counted, and not seconds, so that a pause of the watcher itself is held against nobody."""
 
@@ -35,8 +36,13 @@ def _stopped_at_ticks(pid: int) -> int | None:
 
 
 def _state_and_ticks(pid: int) -> tuple[bytes, int | None]:
+    """A site asks this for each of its planners at every heartbeat, and a file object would double the cost."""
     try:
-        state, *fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+        descriptor = os.open(f"/proc/{pid}/stat", os.O_RDONLY)
+        try:
+            state, *fields = os.read(descriptor, _STAT_BYTES).rpartition(b")")[2].split(maxsplit=13)
+        finally:
+            os.close(descriptor)
     except (OSError, ValueError):
         return b"", None
     return state, int(fields[10]) + int(fields[11])

@@ -10,7 +10,7 @@ import traceback
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from functools import partial
-from typing import Any, NoReturn
+from typing import Any, NoReturn, TypeVar
 
 from overfly.aio.large_blocks import give_back_large_blocks
 from overfly.aio.loop_errors import is_abandoned_lookup, is_closed_connection, report_loop_error
@@ -65,6 +65,7 @@ from overfly.security.rejections import Rejections
 from overfly.security.seals import CertifiedSeals
 from overfly.security.trust import sealing_key
 
+_To = TypeVar("_To")
 _STORE_S, _STORE_WALL_S = 10.0, 0.25
 """The mission time and the wall time allowed for making a received piece durable. The longer of the two applies."""
 
@@ -88,6 +89,7 @@ class ProcessHost:
         fleet, folders = deployment.fleet, deployment.folders
         self.name, self._folder = name, folders.node(name)
         self.clock = MissionClock.open(folders.clock)
+        self.now = self.clock.now
         self._world = TrueOrbits(
             contacts.almanac, NoticeFile(folders.contacts / COMMITTED, fleet), deployment.changes
         )
@@ -144,9 +146,6 @@ class ProcessHost:
     @property
     def frozen_s(self) -> float:
         return self.clock.frozen_s
-
-    def now(self) -> float:
-        return self.clock.now()
 
     def at(self, time_s: float, callback: Callable[[], None]) -> None:
         self.clock.at(time_s, callback)
@@ -272,16 +271,16 @@ class StationProcessHost(ProcessHost):
         self.witness = self.network.witness = Witness(deployment.folders.node(name), deployment.fleet.sites)
 
     def tell(self, station: str, message: bytes) -> None:
-        self._send_after_sync(partial(self.network.tell, station, message))
+        self._send_after_sync(self.network.tell, station, message)
 
     def tell_shard(self, seat: Seat, message: bytes) -> None:
-        self._send_after_sync(partial(self.shard_streams.tell, seat, message))
+        self._send_after_sync(self.shard_streams.tell, seat, message)
 
-    def _send_after_sync(self, send: Callable[[], None]) -> None:
+    def _send_after_sync(self, send: Callable[[_To, bytes], None], to: _To, message: bytes) -> None:
         if self._after_sync is None:
-            send()
+            send(to, message)
         else:
-            self._after_sync.append(send)
+            self._after_sync.append(partial(send, to, message))
 
     @property
     def stale_s(self) -> float:

@@ -38,7 +38,7 @@ class ShardStream:
         before_write: Callable[[], None] = lambda: None,
     ) -> None:
         self._wall_s, self._before_write = wall_s, before_write
-        self._clock, self._kinds, self._is_cut = clock, list[receives], is_cut
+        self._clock, self._decode, self._is_cut = clock, codec.bare_decoder(list[receives]), is_cut
         self._channel: Channel[_Batch] | None = None
         self._unsent: list[Raw] = []
         self._is_flush_due = False
@@ -77,7 +77,7 @@ class ShardStream:
             self._least_wall_s = min(wall_s - sent_wall_s, self._least_wall_s + drift_wall_s)
             self.batches, self._sent_wall_s = self.batches + 1, sent_wall_s + self._least_wall_s
             self.lag_s = (wall_s - self._sent_wall_s) * self._clock.speed
-            for message in codec.decode_bare(memoryview(messages), self._kinds):
+            for message in self._decode(memoryview(messages)):
                 busy_wall_s -= time.monotonic()
                 hear(message)
                 busy_wall_s += time.monotonic()

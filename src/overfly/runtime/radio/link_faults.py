@@ -80,8 +80,10 @@ class LinkFaults:
 
     def cut(self, a: str, b: str) -> bool:
         """Return whether the terrestrial network is cut between two stations."""
-        one, other = self._slot(a, _SIDE), self._slot(b, _SIDE)
-        return self._flags[one] != self._flags[other]
+        if a not in self._numbers or b not in self._numbers:  # It has joined since.
+            self._map()
+        numbers, flags = self._numbers, self._flags
+        return flags[numbers[a] * _FLAGS + _SIDE] != flags[numbers[b] * _FLAGS + _SIDE]
 
     def _number(self, node: str) -> int:
         if node not in self._numbers:  # It has joined since.

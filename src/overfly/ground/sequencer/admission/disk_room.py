@@ -4,7 +4,7 @@ Each station's heartbeat tells what its own account has to spare: see `dtn/disk_
 against that, and so are those that are being planned.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from typing import NamedTuple
 
@@ -55,13 +55,13 @@ class DiskRoom:
 
     def to_avoid(self, job: Job) -> frozenset[str]:
         """Return the stations that the job's first plan must not use."""
-        return self._without_room(0 if job.key in self._held else self._need_of(job).station_bytes)
+        more_bytes = 0 if job.key in self._held else self._need_of(job).station_bytes
+        return self._without_room(self._membership.spare_bytes(), more_bytes)
 
-    def _without_room(self, more_bytes: int) -> frozenset[str]:
+    def _without_room(self, spare: Mapping[str, float], more_bytes: int) -> frozenset[str]:
         """Return the stations that have no room for the jobs that are being planned, and for `more_bytes` besides."""
         more_bytes, planned = more_bytes + self._planning.station_bytes, self._usage.station_bytes
-        spare = self._membership.spare_bytes().items()
-        return frozenset(name for name, spare_bytes in spare if spare_bytes <= planned[name] + more_bytes)
+        return frozenset(name for name, left in spare.items() if left <= planned.get(name, 0) + more_bytes)
 
     def full_disks(self) -> tuple[str, ...]:
         """Return the sites for which a job like the latest would be refused, unless only because that was huge."""
@@ -72,11 +72,12 @@ class DiskRoom:
 
         Any one site may have to keep all the products that are coming, since the others may be down by then.
         """
-        spare, avoided = self._membership.spare_bytes(), self._without_room(need.station_bytes)
+        every = self._membership.spare_bytes()
+        spare = {site: every[site] for site in self._fleet.sites if site in every}
+        avoided = self._without_room(spare, need.station_bytes)
         coming_bytes = self._usage.product_bytes + self._planning.product_bytes + need.product_bytes
-        live = [site for site in self._fleet.sites if site in spare]
-        full = tuple(site for site in live if site in avoided or spare[site] <= coming_bytes)
-        return full if len(live) - len(full) < self._membership.copies else ()
+        full = tuple(site for site in spare if site in avoided or spare[site] <= coming_bytes)
+        return full if len(spare) - len(full) < self._membership.copies else ()
 
     def _hold(self, need: _Need, sign: int) -> None:
         self._planning = _Need(*(held + sign * more for held, more in zip(self._planning, need, strict=True)))

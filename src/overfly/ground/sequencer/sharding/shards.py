@@ -68,6 +68,8 @@ class ShardLink(Link):
     @property
     def is_responsive(self) -> bool:
         """Whether it has started, and has left no heartbeat unanswered for long."""
+        if self._unanswered_s == math.inf:
+            return True
         return self._host.now() <= self._unanswered_s + ROUND_WALL_S * self._host.speed
 
     @property
@@ -229,7 +231,7 @@ class Shards(Handlers):
     @property
     def opened_s(self) -> float:
         """Until when the link shards have handed over all telemetry."""
-        return min((owner.opened_s for owner in self), default=-math.inf)
+        return min([owner.opened_s for owner in self._owners.values()], default=-math.inf)
 
     @property
     def telemetry_wait_s(self) -> float:

@@ -48,7 +48,7 @@ class FleetWatch:
     _version_sender: VersionSender
     _jobs: Mapping[str, SavedJob]
 
-    def hear(self, message: msg.MissedPass | msg.Alarm | msg.Heartbeat) -> None:
+    def hear(self, message: msg.MissedPass | msg.Alarm) -> None:
         match message:
             case msg.MissedPass():
                 for node in self._suspect(message.station, message.missed_contact):
@@ -57,11 +57,12 @@ class FleetWatch:
                 self._incidents.alarm(
                     message.kind, message.about, message.jobs, message.station, message.at_s
                 )
-            case msg.Heartbeat():
-                self._passes.hear(message)
-                self._version_sender.hear_station(message)
-                if self._hear(message.station, message, message.linked_s):
-                    self._node_changed(message.station)
+
+    def hear_heartbeat(self, beat: msg.Heartbeat) -> None:
+        self._passes.hear(beat)
+        self._version_sender.hear_station(beat)
+        if self._hear(beat.station, beat, beat.linked_s):
+            self._node_changed(beat.station)
 
     def hear_satellite(self, telemetry: Telemetry) -> tuple[list[str], list[str]]:
         """Return the nodes on which this changes the verdict, and the closed jobs that the satellite still holds."""

@@ -37,6 +37,7 @@ A page is *current* if its decision or finding still stands, *replaced* if a lat
 | [a change that CI refused](a-change-that-ci-refused.md) | which of it was kept, and the commit that has the rest | current |
 | [subfolders and typed events](subfolders-and-typed-events.md) | folders by subject, and a type for each line of the log | current |
 | [where the time goes](where-the-time-goes.md) | the main job by process, phase and call, beside its limit | current |
+| [what is left in the sequencer](what-is-left-in-the-sequencer.md) | its messages for each job, and why plans as bytes and joined telecommands were not built | current |
 | [loans on fifty seeds](loans-on-fifty-seeds.md) | loans of storage against taking booked room | current |
 | [timeouts](timeouts.md) | fifteen wall times, and their order | current |
 | **Planning** | | |

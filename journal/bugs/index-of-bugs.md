@@ -1,6 +1,6 @@
 # Every bug, by mechanism
 
-`scripts/bug_index.py` makes this list of 657 bugs from their pages.
+`scripts/bug_index.py` makes this list of 659 bugs from their pages.
 Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is the page to read first.
 
 - [Backup and restore](#backup-and-restore): 44
@@ -12,14 +12,14 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 - [Hosts and input files](#hosts-and-input-files): 25
 - [Imaging](#imaging): 61
 - [Leaders and shards](#leaders-and-shards): 26
-- [Orders and the catalogue](#orders-and-the-catalogue): 60
+- [Orders and the catalogue](#orders-and-the-catalogue): 61
 - [Planning and repair](#planning-and-repair): 76
 - [Products on the ground](#products-on-the-ground): 40
 - [Retries and the API](#retries-and-the-api): 34
 - [Schedules and outages](#schedules-and-outages): 11
 - [Security](#security): 22
 - [The check and the tests](#the-check-and-the-tests): 34
-- [The console and reports](#the-console-and-reports): 14
+- [The console and reports](#the-console-and-reports): 15
 - [The object store and expiry](#the-object-store-and-expiry): 16
 
 ## Backup and restore
@@ -479,6 +479,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Removing one's own webhook took the team's too](removing-a-webhook-took-the-teams.md) | Wrong answer |
 | [STAPI misdescribed some orders](stapi-misdescribed-orders.md) | Wrong answer |
 | [The dry run of a standing order was for now](a-standing-dry-run-was-for-now.md) | Wrong answer |
+| [The pool submitted a try that was hours old](the-pool-submitted-a-try-that-was-hours-old.md) | Wrong answer |
 | [The repeat of an old order was answered 409](old-order-not-known-again.md) | Wrong answer |
 | [Two fleets gave their messages the same `webhook-id`](two-fleets-shared-a-webhook-id.md) | Wrong answer |
 
@@ -743,6 +744,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Bug: what was shown of things that are gone](what-was-shown-of-things-that-are-gone.md) | Wrong answer |
 | [Built-in steps ignored what a fourth band measures](measures-mixed-up.md) | Wrong answer |
 | [Messages and figures that were not true](false-statements-to-users.md) | Wrong answer |
+| [Previews that had just gone were called missing](previews-went-while-the-sites-were-asked.md) | Wrong answer |
 | [The console showed old figures as live, and an unread list as empty](the-console-called-old-figures-live.md) | Wrong answer |
 | [The trail blamed an order's owner](the-trail-blamed-an-orders-owner.md) | Wrong answer |
 | [`explain` put time and steps in the wrong place](explained-wrongly.md) | Wrong answer |

@@ -1,6 +1,8 @@
 """Previews come down ahead of the product, cost no job anything, and go only to those who may have the product."""
 
 import json
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -150,6 +152,29 @@ def test_previews_go_with_the_product(tmp_path: Path, how: str) -> None:
         assert ask(stage, site, "picture", "a", "cap", FIRST_OPERATOR).code == 410
     stage.run(2 * FROZEN_WALL_S * stage.world.timeline.speed)
     assert not keepers(stage)
+
+
+@pytest.mark.parametrize("is_kept_there", [True, False])
+def test_previews_that_go_while_the_sites_are_asked_are_not_called_missing(
+    tmp_path: Path, *, is_kept_there: bool
+) -> None:
+    stage = previewed(tmp_path)
+    site = min(keepers(stage)) if is_kept_there else stage.leader()
+    cores = {name: stage.world.machines[name].core for name in keepers(stage)}
+    held: list[Callable[[], None]] = []
+    for keeper in (core.preview_keeper for name, core in cores.items() if name != site):
+        keeper.handle = lambda message, handle=keeper.handle: held.append(partial(handle, message))
+    listed = stage.world._ask(site, lambda core, *_: core.previews.listed("a", FIRST_OPERATOR))
+    picture = stage.world._ask(site, lambda core, *_: core.previews.picture("a", "cap", FIRST_OPERATOR))
+    stage.run(10)
+    assert held and stage.ask(site, "cancel", "a").code == 200
+    for core in cores.values():
+        core.preview_keeper.shelf.remove(stage.record("a").job_id)  # As its next sweep does.
+    for answer in held:
+        answer()
+    stage.run(10)
+    assert picture.result().code == (503 if is_kept_there else 410)
+    assert not is_kept_there or listed.result().previews
 
 
 def test_a_preview_that_is_not_as_its_satellite_signed_it_is_not_kept(tmp_path: Path) -> None:

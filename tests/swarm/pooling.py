@@ -14,7 +14,7 @@ from overfly.model.jobs.job_format import job_to_json
 from overfly.orders.areas import Tile
 from overfly.orders.recipes import Terms, job_over
 from overfly.workloads.scenario import Scenario
-from overfly.workloads.workload import Submission
+from overfly.workloads.workload import MAX_TAIL_S, Submission, run_limit_s
 from tests.swarm.fleets import fleet_of
 from tests.swarm.jobs import Json
 from tests.swarm.reading import watching_sources
@@ -22,6 +22,8 @@ from tests.swarm.trial import Outcome, Trial
 
 EAGER = "pool = { repeats = 2, reuse = 0, hold_s = 900 }"
 """A policy by which a handful of orders is a crowd."""
+ORDER = "order-"
+"""The keys of the crowd begin with this."""
 
 
 def order(key: str, *tiles: Tile, recipe: str = "mosaic", **terms: Any) -> Json:
@@ -45,7 +47,7 @@ def with_crowd(rng: Random, workload: Sequence[Submission]) -> list[Submission]:
     for number in range(rng.choice((6, 10, 16))):
         at_s = round(first_s + rng.uniform(0, 1200), 1)
         job = order(
-            f"order-{number if rng.random() < 0.95 else 0}",
+            f"{ORDER}{number if rng.random() < 0.95 else 0}",
             *_tiles(rng, lat, lon),
             recipe=rng.choice(("mosaic", "change")),
             priority=rng.choice(("routine", "routine", "urgent")),
@@ -85,13 +87,14 @@ def pooling(seed: int, base: type[Trial]) -> type[Trial]:
                 return
             with pooled():
                 more["policy"] = f"{more.get('policy', '')}\n{EAGER}"
-                super().__init__(folder, shape, with_crowd(rng, workload), *given, **more)
+                super().__init__(folder, shape, lines := with_crowd(rng, workload), *given, **more)
+            # In winter, the crowd may wait for days until it has daylight.
+            self.busy_until_s = max(self.busy_until_s, run_limit_s(lines, self.world.fleet) - MAX_TAIL_S)
 
         def judge(self) -> Outcome:
             outcome, ended = super().judge(), {it.key: it for it in self.records()}
             read = sum(
-                bool(key.startswith("order") and it and ended[key].delivery)
-                for key, it in self.sources.items()
+                bool(key.startswith(ORDER) and it and ended[key].delivery) for key, it in self.sources.items()
             )
             cancelled = sum(it.key.startswith("cell") and it.status == "cancelled" for it in ended.values())
             figures = {"pooled_delivered": read, "cells_cancelled": cancelled}

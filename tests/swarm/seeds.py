@@ -10,7 +10,13 @@ from typing import NamedTuple
 from unittest.mock import patch
 
 from overfly.ground.network.first_try import ThisTry
+from overfly.ground.network.tickets import IsWaiting
+from overfly.ground.service.jobs import JobService
+from overfly.model.calls.principal import Principal
 from overfly.model.fleets.variation import EXACT, Variation
+from overfly.model.future import Future
+from overfly.model.jobs.job import Answer
+from overfly.model.jobs.job_format import key_of
 from overfly.simulation.noise import Noise
 from overfly.simulation.run import infrequent_gc
 from overfly.simulation.timeline import NOMINAL_SPEED
@@ -31,7 +37,7 @@ from tests.swarm.jobs import LONGEST_DEADLINE_S, random_surge, random_workload, 
 from tests.swarm.lagging import lagging
 from tests.swarm.nemesis import COUNTS, DURATIONS_S, Nemesis
 from tests.swarm.orbits import changing_trial
-from tests.swarm.pooling import pooling
+from tests.swarm.pooling import ORDER, pooling
 from tests.swarm.previewing import previewing
 from tests.swarm.reading import reading
 from tests.swarm.removing import removing
@@ -171,8 +177,20 @@ def play(seed: int, folder: Path | None = None, new_trial: type[Trial] = Trial) 
 
 
 def plain_clients() -> AbstractContextManager[object]:
-    """Have no client say how long it has waited, so that ground control must work that out."""
-    return patch("overfly.simulation.world.ThisTry", lambda _, left: ThisTry(left=left))
+    """Have no client say how long it has waited, so that ground control must work that out.
+
+    The pool is no such client. It says how long it has held an order, which nothing else could tell.
+    """
+    submit = JobService.submit
+
+    def plainly(
+        service: JobService, job: object, who: Principal, is_waiting: IsWaiting, this_try: ThisTry
+    ) -> Future[Answer]:
+        if not (key_of(job) or "").startswith(ORDER):
+            this_try = this_try._replace(waited_wall_s=None)
+        return submit(service, job, who, is_waiting, this_try)
+
+    return patch.object(JobService, "submit", plainly)
 
 
 def _play(seed: int, folder: Path, new_trial: type[Trial]) -> Result:
@@ -294,7 +312,8 @@ def _hard_trial(seed: int, folder: Path, new_trial: type[Trial]) -> tuple[str, T
 
 
 def _wait_for_late_starts(trial: Trial, workload: list[Submission]) -> None:
-    trial.busy_until_s = run_limit_s(workload, trial.world.fleet) - MAX_TAIL_S + LONGEST_DEADLINE_S - 6 * 3600
+    until_s = run_limit_s(workload, trial.world.fleet) - MAX_TAIL_S + LONGEST_DEADLINE_S - 6 * 3600
+    trial.busy_until_s = max(trial.busy_until_s, until_s)
 
 
 def _judged(seed: int, setting: str, trial: Trial) -> Result:

@@ -18,6 +18,7 @@ from overfly.model.future import Future, spawn
 from overfly.model.jobs.job import Answer, Job, JobRecord
 from overfly.model.jobs.job_format import fingerprint, job_to_json, key_of, parse_job
 from overfly.model.ports import Clock
+from overfly.model.timeouts import FROZEN_WALL_S
 from overfly.orders.pool import Pool
 from overfly.runs.calls import Call, Caller, Transport
 from overfly.runs.record import Record
@@ -86,6 +87,8 @@ class Pooling:
         tried_s = came_s - (call.waited_wall_s or 0) * clock.speed
 
         async def submit(job: object) -> Answer | None:
+            if clock.now() - came_s > FROZEN_WALL_S * clock.speed:
+                return None  # No client waits so long for one try. Its next finds the cells as they are.
             waited_wall_s = (clock.now() - tried_s) / clock.speed
             return await self._ask(site, replace(call, job=job, waited_wall_s=waited_wall_s))
 

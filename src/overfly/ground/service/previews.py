@@ -42,6 +42,9 @@ class PreviewService:
         if isinstance(job := await self._allowed(key, who), Answer):
             return job
         if not (found := await self._found(job, step)):
+            # The previews may have gone while the sites were asked.
+            if isinstance(refusal := await self._allowed(key, who), Answer):
+                return refusal
             return Answer(
                 404, reason=f"the job has no preview of a step {step[:64]!r} just now; see its list"
             )
@@ -57,6 +60,7 @@ class PreviewService:
 
     async def _found(self, job: JobRecord, step: str | None) -> list[tuple[PreviewInfo, str]]:
         """Return the previews that the sites keep, each with its site. Later attempts come later, as does this site."""
+        here = self._keeper.shelf.listed(job.job_id, step)  # They may go while a site is slow to answer.
         sites = [site for site in sites_to_ask(self._membership, job) if site != self._site]
         asked = [self._calls.ask(site, CALL_WALL_S, ListPreviews, job.job_id, step) for site in sites]
         bodies = [(await answer).body for answer in asked]
@@ -68,5 +72,5 @@ class PreviewService:
             if body is not None
             for info in codec.decode(body, list[PreviewInfo])
         ]
-        found += ((info, self._site) for info in self._keeper.shelf.listed(job.job_id, step))
+        found += ((info, self._site) for info in here)
         return sorted(found, key=lambda it: it[0].attempt)

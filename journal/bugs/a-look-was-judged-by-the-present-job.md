@@ -31,7 +31,7 @@ In one of its 14 unedited orders, with two views near 55 degrees, 6 of 131,688 p
 A look that is written by hand without a sight is judged as the present job's. [Mosaics and other products without a margin](change-marks-pixels-after-a-mosaic-or-thin-haze.md) were mended later.
 
 **Tests.** In `tests/imaging/test_change.py`: `test_a_lasting_change_is_marked_once_through_edits_steep_views_and_late_captures`, the two tests after it, and two former expected failures.
-`test_a_late_capture_is_looked_back_to_at_the_time_that_it_was_taken` in `tests/simulation/test_products.py` also has `overfly check` compute such a product again.
+`test_a_late_capture_is_looked_back_to_at_its_planned_time_before_and_after_expiry` in `tests/simulation/test_products.py` also has `overfly check` compute such a product again.
 
 **Cost.** A job grows by each different outline of a tile's looks, up to 1,280 positions a tile. A history keeps about 100 bytes for each capture, and whole outlines once it has expired.
 A site parses each product's header. Holes beside cloud are a pixel or two wider where a capture's pixels are over 1.25 times the product's, and a lone order has a margin beside a scene's cloud.

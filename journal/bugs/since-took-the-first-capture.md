@@ -16,7 +16,7 @@
 An order that an earlier version made may now be another job, so that its repeat gets 409.
 
 **Undone, and fixed again.** `07c9ad2e` gave a `change` [one baseline](../one-baseline.md), which was that product's first capture again.
-Each capture still has one baseline, but `orders/baselines.py` now chooses it for each tile: the time at which the product shows that tile's ground. A tile over captures of several times is refused.
+Each capture still has one baseline, but `orders/baselines.py` now chooses it for each tile: the time at which the product shows that tile's ground. A tile over captures of several times was refused.
 Neighbouring tiles overlap by 700 m, so an order of the same area would always be refused if that were not allowed for. Both mosaics have the later tile on top, and only what shows counts.
 
 | option | why not |
@@ -26,8 +26,16 @@ Neighbouring tiles overlap by 700 m, so an order of the same area would always b
 | Cut each tile along the earlier borders | It takes up to nine times the captures. |
 | Take captures of one pass for one time | A scene's date can fall between any two. |
 
-A wrong guess was that the job's history shows a late capture. The satellite that was paused in the test never reported its end. So the times come from the product's STAC item, and from the plan only once the product is gone.
+A wrong guess was that the job's history shows a late capture. The satellite that was paused in the test never reported its end. So the times came from the product's STAC item, and from the plan only once the product was gone.
 
-**Left.** Where cloud has left a hole in the upper of two overlapping tiles, the lower one shows, and that strip has the other's time. A product that was merged from shared cells lies on another grid than a new order's tiles, so a `change` since one of several cells mostly needs a time.
+**Three more, found by a tester.** The same area was refused if the product was merged from shared cells or joined from parts, since new tiles straddle those.
+Once such a product was removed, it had no times at all. And removing any product moved the baseline of a late capture, so that a repeated order got 409.
 
-**Tests.** `imaging/test_change_since.py`, `test_the_parts_of_an_order_since_a_product_have_its_tiles_times_or_are_refused`, and the one above.
+- A tile over captures within a day of each other takes the earliest, which misses no change. It may mark again what changed within that day, so wider spans are still refused.
+- The times come only from histories, which are thinned but never removed. A thinned history keeps its `product` steps, and `history?only_captures=true` follows them at the site, since an analyst cannot read a cell's job.
+- So a late capture counts at its planned time, which is never after the true one. The true time would have to be stored with each delivery.
+
+**Left.** Where cloud has left a hole in the upper of two overlapping tiles, the lower one shows, and that strip has the other's time.
+The captures of a merged or joined product count as one layer, so a tile takes the earliest of all that it touches. A backup has no history of a removed product that is not yet archived.
+
+**Tests.** `imaging/test_change_since.py`, `simulation/test_since_merged.py`, `test_a_baseline_is_never_read_from_the_product_which_may_go`, `test_the_parts_of_an_order_since_a_product_have_its_tiles_times_or_are_refused`, and the one above.

@@ -11,6 +11,7 @@ from overfly.imaging.footprints import ground_of
 from overfly.imaging.product import describe
 from overfly.model.calls.principal import POOL, Principal
 from overfly.model.errors import InputError, OverflyError, Refused
+from overfly.orders.recipes import write_job
 from tests.cluster.fleets import PATIENCE_WALL_S, events, eventually, three_site_fleet
 from tests.cluster.test_desk import assert_no_bugs, connect, kill, leader, terms
 from tests.cluster.test_up import Up, up
@@ -78,4 +79,8 @@ def test_customers_share_cells_but_see_only_their_own_ground_through_a_lost_lead
         assert bob.status(dropped).status == "cancelled"
         first_s = min(shot.time_s for shot in describe(bob.product(bobs)).shots)
         assert bob.since(bobs).baseline_s == pytest.approx(first_s, abs=1)
+        since = bob.since(bobs, terms("later"))
+        assert write_job("change", FIELD.__geo_interface__, since).steps[0].baseline_s is not None
+        bob.delete_product(bobs)
+        assert bob.since(bobs, terms("later")) == since
     assert_no_bugs(data)

@@ -248,11 +248,11 @@ async def test_the_parts_of_an_order_since_a_product_have_its_tiles_times_or_are
     world, area, border = World(), [10, 1, 10.3, 1.1], [10.1, 1, 10.2, 1.05]
     await ask(world, "POST", "/v1/orders", key="first", recipe="mosaic", area=area)
     await world.play(HOUR_S)
-    terms = Terms().since(tiles_in(history_of(*world.admitted.values(), 10, 500)))
+    terms = Terms().since(tiles_in(history_of(*world.admitted.values(), 10, -90_000)))
     since = msgspec.to_builtins({"baseline_s": terms.baseline_s, "baseline_tiles": terms.baseline_tiles})
     with pytest.raises(httpx.HTTPStatusError, match="422") as refusal:
         await ask(world, "POST", "/v1/orders", key="once", recipe="change", area=border, **since)
-    assert "490 s apart" in refusal.value.response.text
+    assert "90,010 s apart" in refusal.value.response.text
     await ask(world, "POST", "/v1/orders", key="once", recipe="change", area=area, **since)
     watch = {"key": "watch", "recipe": "change", "area": area, "schedule": "FREQ=HOURLY;INTERVAL=4;COUNT=3"}
     await ask(world, "POST", "/v1/standing-orders", **watch, **since)
@@ -263,4 +263,7 @@ async def test_the_parts_of_an_order_since_a_product_have_its_tiles_times_or_are
     await world.play(4 * HOUR_S)
     assert (await ask(world, "PATCH", WATCH, baseline_s=10)).json()["series"] == 2
     await world.play(4 * HOUR_S)
-    assert (baselines_s("once"), baselines_s("watch")) == ([[10, 500]], [[10, 500], [10, 500], [10, 10]])
+    assert (baselines_s("once"), baselines_s("watch")) == (
+        [[10, -90_000]],
+        [[10, -90_000], [10, -90_000], [10, 10]],
+    )

@@ -53,12 +53,17 @@ def test_a_felling_between_the_captures_of_a_mosaic_is_marked_only_where_that_ha
     assert marks(result)[:, : column - 1].all() and not marks(result)[:, column + 1 :].any()
 
 
-def test_a_field_has_the_time_of_the_tile_that_it_lies_in_and_is_refused_on_their_border() -> None:
-    terms = Terms().since(tiles_in(history_of(job_over(box(10, 1, 10.3, 1.1), "mosaic", Terms()), 10, 500)))
-    fields = box(10.02, 1, 10.1, 1.05), box(10.2, 1, 10.25, 1.05)
-    assert [job_over(it, "change", terms).steps[0].baseline_s for it in fields] == [10, 500]
-    with pytest.raises(InputError, match="490 s apart"):
-        job_over(box(10.1, 1, 10.2, 1.05), "change", terms)
+@pytest.mark.parametrize("span_s", [490, DAY_S, DAY_S + 1])
+def test_a_field_has_the_time_of_its_tile_and_on_a_border_the_earlier_within_a_day(span_s: float) -> None:
+    mosaic = job_over(box(10, 1, 10.3, 1.1), "mosaic", Terms())
+    terms = Terms().since(tiles_in(history_of(mosaic, 10 + span_s, 10)))
+    fields, border = (box(10.02, 1, 10.1, 1.05), box(10.2, 1, 10.25, 1.05)), box(10.1, 1, 10.2, 1.05)
+    assert [job_over(it, "change", terms).steps[0].baseline_s for it in fields] == [10 + span_s, 10]
+    if span_s <= DAY_S:
+        assert job_over(border, "change", terms).steps[0].baseline_s == 10
+    else:
+        with pytest.raises(InputError, match="86,401 s apart"):
+            job_over(border, "change", terms)
 
 
 @pytest.mark.parametrize("is_felled_later", [False, True])

@@ -19,7 +19,6 @@ import httpx
 from overfly.client.connection import AnyPath
 from overfly.client.jobs import FleetFacts, JobCalls, job_path
 from overfly.model.errors import (
-    Gone,
     InputError,
     NoAnswer,
     NotFound,
@@ -109,24 +108,20 @@ class ProductCalls(JobCalls):
     def since(self, earlier: datetime | str, terms: Terms = DEFAULT_TERMS) -> Terms:
         """Return `terms` with which a "change" goes back to a time, or to the product with that key.
 
-        The product may have been deleted, or have expired. Each tile goes back to when that product captured it, so an
-        order with these terms raises `InputError` if one of its tiles lies over captures of several times.
+        The product may have been deleted, or have expired. Each tile goes back to the earliest capture that the product
+        shows of its ground. An order with these terms raises `InputError` if those captures are over a day apart.
         """
         from overfly.orders import baselines  # loads GEOS, which most calls can do without
 
-        def epoch() -> datetime:
-            return self._ask(FleetFacts, "GET", "/v1/fleet").epoch
-
         if not isinstance(earlier, str):
-            return terms.since_time((earlier.replace(tzinfo=earlier.tzinfo or UTC) - epoch()).total_seconds())
+            epoch = self._ask(FleetFacts, "GET", "/v1/fleet").epoch
+            return terms.since_time((earlier.replace(tzinfo=earlier.tzinfo or UTC) - epoch).total_seconds())
         history = self._ask(JobHistory, "GET", f"{job_path(earlier)}/history?or_captures=true")
         if history.record.delivery is None:
             raise Refused(f"job {earlier!r} has no product to compare with: it is {history.record.status}")
-        taken = []
-        if not (history.is_thinned or history.record.removed):
-            with suppress(Gone):
-                taken = baselines.taken_in(self._read_product(earlier, "stac").json(), epoch())
-        return terms.since(baselines.tiles_in(history, taken))
+        if history.job.product_steps:
+            history = self._ask(JobHistory, "GET", f"{job_path(earlier)}/history?only_captures=true")
+        return terms.since(baselines.tiles_in(history))
 
     def fetch_product(self, key: str, path: AnyPath) -> Path:
         """Download the product of job `key` to `path`, without its quick look or STAC item, and return `path`.

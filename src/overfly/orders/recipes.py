@@ -195,7 +195,7 @@ def job_over(tiles: Iterable["Tile"], recipe: str, terms: Terms, each_tile: Cont
 
 
 def baselines_of(tiles: Sequence["Tile"], terms: Terms) -> list[float | None]:
-    """Return the baseline of each tile of one job. Raise `InputError` if a tile would need several."""
+    """Return the baseline of each tile of one job. Raise `InputError` if a tile's would be too far apart."""
     if not terms.baseline_tiles:
         return [terms.baseline_s] * len(tiles)
     from overfly.orders.baselines import baselines_s  # loads GEOS, which most commands can do without

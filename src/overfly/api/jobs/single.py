@@ -71,10 +71,15 @@ def job_routes(service: JobService) -> APIRouter:
             return respond(await awaited(spawn(service.why_no_product(record))))
 
     @routes.get("/v1/jobs/{key}/history")
-    async def history(request: Request, key: str, or_captures: bool = False) -> Response:
+    async def history(
+        request: Request, key: str, or_captures: bool = False, only_captures: bool = False
+    ) -> Response:
         """Get a job's history: the job as submitted, its latest plan, when each step ended, and why the plan
         changed. A job that has expired answers 410, or with `or_captures` only where and when it captured.
+        With `only_captures` that is all that any job answers, and it includes the captures of the products it read.
         """
+        if only_captures:
+            return respond(await awaited(service.captures(key_in(key), holder_of(request))))
         return respond(
             await awaited(service.history(key_in(key), holder_of(request), or_captures=or_captures))
         )

@@ -23,6 +23,7 @@ from overfly.ground.network.tickets import IsWaiting, always_waiting
 from overfly.ground.network.turned_away import TurnedAway, mark_of
 from overfly.ground.products.parts import Whereabouts
 from overfly.ground.products.store import ProductStore
+from overfly.ground.records.captures import with_inputs
 from overfly.ground.records.catalogue import Catalogue
 from overfly.ground.records.registry import Expired, Registry
 from overfly.ground.records.removals import Removals
@@ -248,6 +249,12 @@ class JobService:
         reported = await self._calls.ask_leader(ROUND_WALL_S, AskRuns, key)
         runs = codec.decode(reported.body, tuple[Run, ...]) if reported.body else ()
         return found[1].history(record, runs, self.fleet)
+
+    @answered
+    async def captures(self, key: str, who: Principal) -> JobHistory | Answer:
+        """Return where and when a job's product was captured, by that job or by those whose products it has read."""
+        history = await self.history(key, who, or_captures=True)
+        return history if isinstance(history, Answer) else await with_inputs(history, self._registry)
 
     @answered
     async def list_jobs(self, query: Query, who: Principal) -> Page | Answer:

@@ -4,7 +4,7 @@ from typing import Literal, get_args
 
 from overfly.model.codec import Extensible, known_fields
 from overfly.model.fleets.fleet import Fleet
-from overfly.model.jobs.job import CAPTURE, Job, JobRecord, Step
+from overfly.model.jobs.job import CAPTURE, PRODUCT, Job, JobRecord, Step
 from overfly.model.jobs.plan import FlightNote, Plan, Point
 from overfly.model.messaging.messages import Run
 
@@ -86,12 +86,13 @@ class JobHistory(Extensible, frozen=True):
 
     @property
     def is_thinned(self) -> bool:
-        return bool(self.job.steps) and self.job.steps[-1].op == CAPTURE
+        return bool(self.job.steps) and self.job.steps[-1].op in (CAPTURE, PRODUCT)
 
     def thinned(self) -> "JobHistory":
         """Return what is kept once the job has expired: its record, and where and when its product was captured.
 
-        A later `change` looks back to those captures, however long ago that was.
+        A later `change` looks back to those captures, however long ago that was. Those of the products that
+        the job has read are in their own jobs' histories, so the steps that name them stay.
         """
         captures = [task for task in self.tasks if task.op == CAPTURE and self.record.delivery]
         targets = (self.job.step[task.step] for task in captures)
@@ -105,6 +106,8 @@ class JobHistory(Extensible, frozen=True):
             )
             for step in targets
         )
+        if self.record.delivery:
+            steps += self.job.product_steps
         tasks = tuple(
             PlacedStep(t.step, t.attempt, CAPTURE, t.node, t.start_s, t.end_s, 0, None) for t in captures
         )

@@ -1,11 +1,11 @@
 # Every bug, by mechanism
 
-`scripts/bug_index.py` makes this list of 659 bugs from their pages.
+`scripts/bug_index.py` makes this list of 660 bugs from their pages.
 Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is the page to read first.
 
 - [Backup and restore](#backup-and-restore): 44
 - [Blame](#blame): 27
-- [Changes of the fleet](#changes-of-the-fleet): 51
+- [Changes of the fleet](#changes-of-the-fleet): 52
 - [Clocks](#clocks): 19
 - [Custody and second copies](#custody-and-second-copies): 52
 - [Disks and job records](#disks-and-job-records): 45
@@ -129,6 +129,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A change of hardware that a stop had ended came back](an-ended-refit-came-back.md) | Wrong answer |
 | [A change of the fleet file between starts was not in the audit trail](a-changed-fleet-file-was-not-in-the-trail.md) | Wrong answer |
 | [A change of the fleet ignored other scenes and another weather file](a-fleet-change-ignored-other-scenes.md) | Wrong answer |
+| [A deposed leader refused the next version of the fleet](a-deposed-leader-refused-the-next-version.md) | Wrong answer |
 | [A file of orbits of under 4 MB was refused](a-file-of-orbits-under-4-mb-was-refused.md) | Wrong answer |
 | [A large move waited for a pass that was denied](a-move-waited-for-a-denied-pass.md) | Wrong answer |
 | [A later manoeuvre in an ephemeris was ignored](later-segments-of-an-ephemeris.md) | Wrong answer |

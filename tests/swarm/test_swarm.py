@@ -156,6 +156,10 @@ def test_a_lone_piece_gets_a_spare_in_a_tight_fleet_under_a_surge() -> None:
     assert play(4_921_893).problems == []
 
 
+def test_a_leader_that_has_slept_through_a_version_does_not_refuse_the_next() -> None:
+    assert play(1_080_750_050).problems == []
+
+
 def test_one_seed_gives_one_result_in_any_process() -> None:
     seeds = range(18)
     script = f"from tests.swarm.seeds import play; print(*(play(seed).digest for seed in reversed({seeds})))"

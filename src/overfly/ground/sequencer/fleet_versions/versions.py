@@ -205,6 +205,7 @@ class Versions:
         """
         almanac, draft = self._state.contacts.almanac, asked.draft
         if draft.number > almanac.latest + 1:
+            await self._writer.check()  # A deposed leader lacks the versions that its successor has made.
             return Answer(
                 409, reason=f"version: the fleet has only version {almanac.latest}; give the next number"
             )

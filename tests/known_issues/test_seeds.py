@@ -7,6 +7,7 @@ from tests.swarm.test_swarm import problems
 
 SEEDS = {
     "in a sparse fleet, new spares come as fast as surplus ones are deleted": 4400372,
+    "a satellite's fault makes a job late while there is no leader, and is not named": 100000000401750251,
     "slow disks make a job late that was booked seconds before its deadline": 100000253750097,
     "a try that reaches a busy leader late is taken for a fault of both sites": 100000001741394,
     "a site that has just woken logs a preview whose product has been deleted": 1000101012750005,

@@ -154,3 +154,6 @@ A review (model-run) read every test that changed after `ebe961c2`. No limit or 
 
 `test_upgrade.py` asserts that an old capture ends up in the product. It failed once on two busy cores, and in two of three runs with three fleets on those.
 The old pieces were all found whole, but the late start broke the plan, and capturing again was sooner. The test is unchanged.
+
+`test_past_the_limit_nothing_is_answered_until_the_loss_is_accepted[five flipped]` failed once more, on a machine whose disk stalled for seconds. Two sites stood down three seconds after the loss was accepted, and reported it anew.
+A consent names the sites' labels and is good for one try, so that it can never accept a later loss. The test gave it only once. It now gives it again after each new report, as an operator would, and the lapse is a known issue.

@@ -192,7 +192,20 @@ class Sites:
         return list(alarms(self.names[0])[-1]["about"])
 
     def accept_loss(self) -> None:
+        """Accept it again only if it is reported anew. A consent lapses if a stalled site stands down meanwhile."""
+        began_s = asked_s = time.monotonic()
         self.processes[self.names[-1]].send_signal(signal.SIGUSR2)
+
+        def serves() -> bool:
+            nonlocal asked_s
+            if self.events(self.names, "etcd_serving", since_s=began_s):
+                return True
+            if any(e["kind"] == "records_lost" for e in self.events(self.names, "failure", since_s=asked_s)):
+                asked_s = time.monotonic()
+                self.processes[self.names[-1]].send_signal(signal.SIGUSR2)
+            return False
+
+        wait_until(serves, "the loss to be accepted")
         self.wait_for_writes(self.names)
 
     def records(self, name: str) -> dict[str, tuple[int, str]]:

@@ -24,6 +24,7 @@ def test_no_removal_alters_the_captures_of_a_product_of_products(
     taken_s = sorted(shot.time_s for shot in describe(stage.product("joined")).shots)
     assert sorted(it.time_s for it in tiles) == pytest.approx(taken_s, abs=0.001) and len(tiles) == 2
     assert at_desk(stage, site, "captures", "joined", ADA).code == 403
+    assert "west" not in str(at_desk(stage, site, "captures", "joined").job)
 
     for key in ("west", "joined"):
         remove(stage, "deleted", key)

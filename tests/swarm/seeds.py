@@ -3,11 +3,14 @@
 import hashlib
 import tempfile
 import traceback
-from contextlib import AbstractContextManager, nullcontext
+from collections.abc import Iterator
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 from random import Random
 from typing import NamedTuple
 from unittest.mock import patch
+
+from msgspec.structs import replace
 
 from overfly.ground.network.first_try import ThisTry
 from overfly.ground.network.tickets import IsWaiting
@@ -17,6 +20,8 @@ from overfly.model.fleets.variation import EXACT, Variation
 from overfly.model.future import Future
 from overfly.model.jobs.job import Answer
 from overfly.model.jobs.job_format import key_of
+from overfly.runs.calls import Call
+from overfly.runs.pooling import Pooling
 from overfly.simulation.noise import Noise
 from overfly.simulation.run import infrequent_gc
 from overfly.simulation.timeline import NOMINAL_SPEED
@@ -176,12 +181,13 @@ def play(seed: int, folder: Path | None = None, new_trial: type[Trial] = Trial) 
         return _play(seed, folder, new_trial)
 
 
-def plain_clients() -> AbstractContextManager[object]:
+@contextmanager
+def plain_clients() -> Iterator[None]:
     """Have no client say how long it has waited, so that ground control must work that out.
 
     The pool is no such client. It says how long it has held an order, which nothing else could tell.
     """
-    submit = JobService.submit
+    submit, place = JobService.submit, Pooling.__call__
 
     def plainly(
         service: JobService, job: object, who: Principal, is_waiting: IsWaiting, this_try: ThisTry
@@ -190,7 +196,11 @@ def plain_clients() -> AbstractContextManager[object]:
             this_try = this_try._replace(waited_wall_s=None)
         return submit(service, job, who, is_waiting, this_try)
 
-    return patch.object(JobService, "submit", plainly)
+    def place_plainly(pool: Pooling, site: str, call: Call) -> Future[Answer | None]:
+        return place(pool, site, replace(call, waited_wall_s=None))
+
+    with patch.object(JobService, "submit", plainly), patch.object(Pooling, "__call__", place_plainly):
+        yield
 
 
 def _play(seed: int, folder: Path, new_trial: type[Trial]) -> Result:

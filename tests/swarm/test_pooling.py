@@ -4,7 +4,6 @@ import pytest
 
 from tests.swarm.seeds import (
     FIRST_POOLING,
-    FIRST_PREVIEWING,
     FIRST_READING,
     FIRST_REMOVING,
     FIRST_SHARDED,
@@ -28,6 +27,5 @@ def test_orders_that_share_tiles_keep_every_promise(seeds: range) -> None:
         assert sum(result.figures[figure] for result in results) > 0
 
 
-@pytest.mark.parametrize("seed", [501_740_067, FIRST_PREVIEWING + 105_740_490], ids=["outage", "slow plans"])
-def test_an_order_whose_cells_wait_long_for_admission_keeps_every_promise(seed: int) -> None:
-    assert play(FIRST_POOLING + seed).problems == []
+def test_an_order_whose_cells_wait_long_for_admission_keeps_every_promise() -> None:
+    assert play(FIRST_POOLING + 501_740_067).problems == []

@@ -1,8 +1,9 @@
 """Finds the baseline of each tile of a `change` that is measured from an earlier product.
 
 That product's tiles may have been captured hours or days apart, and a capture has one baseline. So each new tile takes
-the time at which the product shows its ground. Of several times it takes the earliest, which misses no change, but
-may mark again what the later captures showed. So an order is refused if they are more than `MAX_SPAN_S` apart.
+the time at which the product shows its ground. Of several times it takes the earliest, which misses no lasting
+change, but may mark again what the later captures showed.
+So an order is refused if they are more than `MAX_SPAN_S` apart.
 """
 
 from collections.abc import Iterator, Sequence

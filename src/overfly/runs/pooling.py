@@ -106,6 +106,8 @@ class Pooling:
                 self._pool.release(call.key)
                 self._placed[call.key] = _Placed(order, tried_s, order, is_admitted=True)
             return answer
+        if not placed.is_admitted:  # The order has waited since its first try, whatever its client says.
+            tried_s = min(tried_s, placed.at_s)
         if placed.job is not placed.order:
             answer = await submit(job_to_json(placed.job))
             if answer and answer.code < 300 and not placed.is_admitted:

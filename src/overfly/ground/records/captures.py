@@ -1,6 +1,7 @@
 """Finds where and when a product was captured, also if it was made of other jobs' products.
 
 Only thinned histories are used. They are kept for ever, so no deletion or expiry changes the answer.
+The answer has no input's key, since the caller may see the product without seeing the jobs behind it.
 """
 
 from msgspec.structs import replace
@@ -29,9 +30,9 @@ async def with_inputs(history: JobHistory, registry: Registry) -> JobHistory:
         found = found.history if isinstance(found, Expired) else found
         source = found.thinned() if isinstance(found, JobHistory) else None
         if source is None or source.record.job_id != read.source or not source.job.steps:
-            raise InputError(f"the history of its input {read.job!r} is lost; give a time instead")
+            raise InputError("the history of one of its inputs is lost; give a time instead")
         for task in source.tasks:
-            step, name = source.job.step[task.step], f"{read.job}/{len(steps)}"
+            step, name = source.job.step[task.step], f"input/{len(steps)}"
             steps.append(replace(step, id=name, outline=read.outline or step.outline))
             tasks.append(replace(task, step=name))
         inputs += [it for it in source.job.product_steps if it not in inputs]

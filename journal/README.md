@@ -163,7 +163,7 @@ A page is *current* if its decision or finding still stands, *replaced* if a lat
 | **Results** | | |
 | [results](results.md) | the runs behind the README, and the targets that were missed | current |
 | [half the cost](half-the-cost.md) | the reference day with shards, its roofline, and days with crowds | current |
-| [weeks and months](weeks-and-months.md) | long runs with changes of the fleet, none of which ended | current |
+| [weeks and months](weeks-and-months.md) | long runs with changes of the fleet, and the first month that was played to its end | current |
 | [baseline](baseline.md) | the first version that ran the reference day | current |
 | [alternatives](alternatives.md) | against contact graph routing, and against sending raw captures down | current |
 | [real constellation](real-constellation.md) | Planet's orbits, from an element file | current |

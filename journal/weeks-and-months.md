@@ -45,5 +45,31 @@ It found two bugs.
 - **Nodes held deleted contact tables.** Each process keeps up to 252 tables mapped, and only the keeper forgot old ones. With new orbits twice a day, a site reached that bound after six days, with 228 deleted files open. A process now lets go of the past tables whose files are gone, whenever it maps another. This may be the "2 MB a day" above, but no run since has shown that.
 - **A failed lookup crashed a satellite.** uvloop goes on looking up a name when its caller is cancelled, and the error then reaches the loop's handler, which ends the node. Six lines reproduce that. The hosts had only addresses, so the name was probably `?`, which the radio noted when a peer reset the connection before its address was read. Both are mended.
 
-**The month cannot pass `overfly check` yet.** A record holds only the calls of the played clients, so each job that the order desk submits counts as "never admitted". Those 16 were the only violations of the first four days.
-Either the desk's calls must get into the record, or the month must order through played clients alone, which leaves out standing orders.
+That run could not pass `overfly check`, which did not know [the order desk's jobs](the-desk-in-the-check.md).
+
+## Thirty days
+
+`python -m benchmarks month OUT --days 30 --speed 400 --seed 41` played to its end at `cfc94d48`, on five cores of a busy machine, with its disks in memory. It took 108 minutes.
+It had 1,401 faults, 62 updates of the orbits, three changes of the fleet, a standing order, 90 other orders, expiry, 32 backups and a restore on day 11.
+
+Of its 2,860 played jobs, 2,784 were delivered, 72 refused and 4 failed. All of the failures and 71 of the refusals came on day 3, when other work slowed every node for three minutes of wall time, which is 20 hours of the mission.
+One order got no answer on day 4. The last twenty days had one refusal, two late jobs and a p95 of 67 minutes.
+
+**The world's rules and all five promises held. The check still exits 1,** since the hosts took over a minute to start, and so the first two jobs were sent late.
+The check was today's, on both lives joined by `month/lives.py`. We had expected each life to pass alone, but the second lacks the fleet's earlier versions and the restored jobs.
+
+| on day | 12, restored | 21 | 24 | 27 | 30 |
+|---|--:|--:|--:|--:|--:|
+| a site's descriptors | 137 | 135 | 140 | 144 | 142 |
+| a satellite's memory, MB | 32.5 | 33.4 | 33.1 | 33.6 | 33.2 |
+| a plain station's | 48.6 | 52.4 | 53.6 | 54.7 | 54.5 |
+| a site's | 68.6 | 79.1 | 80.6 | 82.9 | 83.6 |
+| an API process's | 63.3 | 65.6 | 67.0 | 67.9 | 71.9 |
+| a shard's | 31.3 | 41.6 | 42.5 | 45.3 | 46.3 |
+| contact plans on all disks, MB | 184 | 175 | 186 | 185 | 182 |
+| the sites' own disks | 38.7 | 42.6 | 46.2 | 50.7 | 53.4 |
+| all etcd folders | 643 | 644 | 645 | 648 | 701 |
+
+Descriptors, threads and the satellites are flat. **A site, its API process and a shard each still gain 0.5 to 0.7 MB a day,** where a site gained 2 to 4 before it let go of deleted tables.
+The sites' disks gain 1.2 MB a day in all, of which the kept keys would explain about half. None of that was traced, and neither was etcd's step on the last day, which may be one more log file.
+The orders overlapped, but were too few to share tiles, so the month had no pooled order.

@@ -21,6 +21,7 @@ from pathlib import Path
 from benchmarks.harness import add_fleet, add_seed, print_table
 from benchmarks.month.growth import DAY_S, print_samples, sampled
 from benchmarks.month.hosts import OVERFLY, Hosts
+from benchmarks.month.lives import to_merge
 from overfly.model.errors import OverflyError
 from overfly.model.fleets.fleet_file import load_fleet
 from overfly.workloads.changes import FleetChange, read_changes
@@ -84,7 +85,7 @@ def operate(hosts: Hosts, due: Sequence[Chore]) -> int:
 
 
 def live(hosts: Hosts, due: Sequence[Chore], until_s: float, args: argparse.Namespace) -> int:
-    """Play one life of the fleet, back it up, stop it and merge its record. Return how many things went wrong."""
+    """Play one life of the fleet, back it up and stop it. Return how many things went wrong."""
     life, hours = hosts.life, 24 * args.days
     life.mkdir(exist_ok=True)
     from_s, last_s = max(0, hosts.now_s() + 60 * args.speed), until_s - _QUIET_S
@@ -103,9 +104,6 @@ def live(hosts: Hosts, due: Sequence[Chore], until_s: float, args: argparse.Name
         failed = operate(hosts, due) + bool(clients.wait())
         back_up(hosts)
         ended = [name for name, launcher in hosts.launchers.items() if launcher.poll() is not None]
-    parts = (life / name / "record" for name in hosts.names)
-    options = "--faults", life / "churn.jsonl", "--out", life / "record"
-    print(hosts.run("merge", hosts.bundles, life / "played", *parts, *options))
     print(f"Commands that failed: {failed}. Hosts that ended by themselves: {len(ended)}.", flush=True)
     return failed + len(ended)
 
@@ -120,7 +118,7 @@ def write_fleets(args: argparse.Namespace) -> tuple[Path, list[FleetChange]]:
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("out", type=Path, help="a new folder, for the hosts' data and the merged records")
+    parser.add_argument("out", type=Path, help="a new folder, for the hosts' data and the merged record")
     add_fleet(parser, "small.toml")
     add_seed(parser, 0)
     parser.add_argument("--days", type=int, default=30, help="3 or more")
@@ -140,5 +138,6 @@ def run(args: argparse.Namespace) -> bool:
     print_samples(args.out / "samples.jsonl")
     times = [(words, len(each), statistics.median(each), max(each)) for words, each in hosts.took_s.items()]
     print_table(("command", "runs", "median, s", "longest, s"), times)
-    checks = [subprocess.run([*OVERFLY, "check", life / "record"]) for life in (first, hosts.life)]
-    return not (wrong or any(check.returncode for check in checks))
+    parts, record = to_merge((first, hosts.life), args.out / "played"), args.out / "record"
+    print(hosts.run("merge", hosts.bundles, *parts, "--out", record), flush=True)
+    return not (subprocess.run([*OVERFLY, "check", record]).returncode or wrong)

@@ -15,5 +15,5 @@
 ## Two errors of the swarm itself
 
 - In half of the seeds, no client says how long it has waited. That also took the word from the pool, which always gives it, so ground control could not know of the wait for cells
-  (seed 101000000105740490, in the same test). The crowd's orders now keep it. All other jobs, and the cells, still lose it.
+  (seed 101000000105740490). The pool now states its own hold, and no client's wait. That seed is still an expected failure, since a second client's refusal makes the pool forget the first try.
 - A trial ended 14 hours after the last submission, though a crowd in winter waited ten days for daylight (seed 110000000042740317). It now waits for the crowd's start.

@@ -1,17 +1,18 @@
-# Results since release 0.3.0
+# Results of release 0.4.0
 
-Each target stands beside what was measured, and misses are bold. Unless more are named, a figure is one run.
-The methods are in [where the time goes](where-the-time-goes.md), [the benchmarks of ground control](one-machine-for-ground-control.md), [round trips](round-trips.md), [real bytes](real-bytes.md), [set-up](set-up.md), [previews](previews.md) and [credits](credits.md).
+Each target stands beside what was measured, and misses are bold. Unless more are named, a figure is one run, and most are from commits before the last.
+The methods are in [where the time goes](where-the-time-goes.md), [the benchmarks of ground control](one-machine-for-ground-control.md), [round trips](round-trips.md), [real bytes](real-bytes.md), [set-up](set-up.md), [previews](previews.md), [credits](credits.md), [merging](merging-where-cells-lie.md), [full lines](copies-and-slots-on-full-lines.md) and [the month](weeks-and-months.md).
 
 | target | asked | measured | before |
 |---|---|---|---|
 | The main job's p95, in a whole quiet day on real processes | at most 65 min | 63.6, with 12 refused and none late or failed; the check held | 63.5 |
-| Its CPU | half | **9,014 s,** not in turn | 9,205 s |
+| Its CPU, in turn with `a3a915ed` at the peak of a new map | half | **16 to 26% less,** in three pairs | |
 | Its speed, with that p95 | 240 | **120.** Asked for 240, it ran at 207 with a p95 of 72. | 192, with 76 |
-| A satellite's CPU for each job; the planners' | half; 43% less | **3% less; 8% less,** in that day | 532 ms; 129 ms |
-| The sequencer's CPU for each job, at ten times | 10 ms | **30** | 39 and 43 |
+| A satellite's CPU for each job; the planners' | half; 43% less | **15 to 22% less; 20 to 35% less,** in those pairs | |
+| The sequencer's CPU for each job, at ten times | 10 ms | **30.** A later change gained 3 to 10% at three times. | 39 and 43 |
 | Its ceiling | 80 jobs a second | **29 at 86% of its core** | 21 to 25 |
 | Admission after the mass failure, at speed 30 | half of the demand in any ten minutes | **24% in the worst ten,** and 43% in all | 0.3 to 5% in all |
+| A day of 90,000 jobs on many machines | speed 30 | **Not played,** since the three targets above were its condition. | |
 | An admission at real distances: at the leader's site; at a far one | 0.4 s; 0.7 s | **0.43; 0.75** | 3.2; 3.5 |
 | A status there, p50; p99 | 0.25 s; 0.5 s | **0.26** at the worst site; 0.29 to 0.42, earlier | up to 0.40; 0.88 |
 | Three batches of 200 there | 15 s, with no 503 | 10.8 s, with none | over 120 s |
@@ -22,18 +23,48 @@ The methods are in [where the time goes](where-the-time-goes.md), [the benchmark
 | A download; from a site that lacks the product | 8; 5 Gbit/s | 9.5 to 11.3; **4.7** to 5.0 | 3.9; 1.5 |
 | Compiling the kernels; at a second set-up | 45 s; none | 39 s on five cores; none | 165 s; all |
 | `overfly up`: the tutorial; Kestrel | 5 s; 15 s | **7.3 to 8.0; 21 to 27,** on five cores | 8.5; 22 |
-| The first preview at p95 | 25 min | 23.4 to 24.9, in four simulated peaks. No whole day was played. | none |
-| The product's p95 with previews | no worse | **1.3 min higher** in the mean of those four, which may be chance | |
-| Products as inputs | | built, and used on real processes under faults | |
-| A large order's dry run | within 25% | not measured again | 201 min quoted and 204 real, but three other orders missed |
-| The fault check | holds | Four runs held after the last fixes. Two of seven earlier ones broke a rule: one by a bug that is fixed, and one probably by the check's own timer. | 7102 broke once |
-| CI | passes, in 15 min | It passed at `60920128`, in **21** min. The run before took 15, and failed one test, which was wrong. | 20 min |
-| The README; the manual | 900; 20,000 words | 810; **21,800** | 799; 20,900 |
+| The day in daylight without shared tiles: p95; refused | | 280.5 min; 2.7%, in a whole simulated day | 284 on `kestrel-flight`; 2.6% |
+| The same with shared tiles | 150 min; 0.5% | POOLDAY | |
+| Its worst dawn with shared tiles: p95; refused | | **208;** 3 of 1,511. It was stopped early, and is unchecked. | 94 refused |
+| That day with variation, and on two other maps | 180 min; 1% | **Not played.** | |
+| The flood's orders missed; the other jobs' p95 | 2%; no worse | **14%;** 102 min. The check held. | 32% without `[ground]` |
+| The first preview at p95, in a whole simulated day; the product's p95 | 25 min; no worse | 23.7; 63.1. The check held. | none; 63.5 |
 | Refusals for capacity with an offer; offers admitted at once | 95%; 90% | 274 of 275 on paper; all, and 33 of 33 on real processes | 14% |
-| The flood's orders missed, with shared tiles | 2% | **9.2%, and the check failed.** It was not played to its end after the fixes. | 32% |
-| The worst dawn with shared tiles: p95; refused | 150 min and 0.5%, in a whole day | **about 259;** 1 of 1,511. It was stopped early, and is unchecked. | 94 refused |
-| The operator's view | everyday commands under 2 s on Kestrel | built. `status` takes 1.9 s on the tutorial's fleet. **Nothing was timed on Kestrel.** | |
-| The month | 30 days, checked and flat | **Eight days.** They found two bugs, and the check cannot yet judge the desk's jobs. | |
+| A large order's dry run | within 25% | not measured again | 201 min quoted and 204 real, but three other orders missed |
+| Everyday commands on Kestrel | under 2 s | **None was timed on a running Kestrel.** On the tutorial's fleet, most take 0.5 to 1.9 s. | |
+| `overfly op try` | seconds | 2.4 to 2.8 s on a small scene, and 6 s on a part of a large one | |
+| The month | 30 days, checked and flat | It ended, and all five promises held. **The check exits 1** for two jobs that were sent late, **sites gain 0.5 MB a day,** and no order was pooled. | 8 days; 2 MB a day |
+| The fault check | holds | FAULTCHECK | |
+| New seeds of the swarm | 10,000 hold, but for known issues | **1,560 were played, shortly before the last fixes, and 9 failed.** None reported lost data. One is fixed, three met an error of the swarm, and five are known issues. | |
+| Folders and backups of four releases | open whole | OLDDATA | |
+| CI | passes, in 15 min | CIRESULT | 20 min |
+| `make demo` from a fresh clone | 5 min | DEMO | |
+| The README; the manual | 900; 20,000 words | WORDS | 1,846; |
+
+## The main job's peak, in turn
+
+`python -m benchmarks main_job --seed 4077 --checkout VERSION` on the reference fleet: four busy hours of a map that nothing was tuned on, under churn, at speed 120 on 32 cores that ran nothing else.
+That map is more crowded than the reference day's, so every version waits longer on it. Each cell has three runs in their order, and `overfly check` passed on all twelve.
+
+| | CPU, s | p95, min | speed | refused | failed | late |
+|---|---|---|---|---|---|---|
+| `a3a915ed` | 3,196, 2,836, 3,629 | 96.9, 94.7, 100.4 | 116, 117, **84** | 26, 25, 25 | none | none |
+| `5a0973cd`, in turn with it | 2,360, 2,396, 2,974 | 92.7, 93.0, 99.5 | 120, 120, **104** | 28, 29, 28 | none | 0, 0, 1 |
+| `eabe79d`, the first version | 2,200, 2,438, 1,920 | 159.8, 157.3, 157.0 | **110, 100, 113** | 9, 7, 8 | 2, 8, 1 | 38, 28, 33 |
+| `4fe75eca`, in turn with it | 2,743, 2,346, 3,552 | 96.0, 91.1, 101.2 | 118, 120, **81** | 23, 29, 33 | none | 0, 0, 1 |
+
+A run under speed 114 does not count by the benchmark's own rule, and those are bold. In the three slowest, other tenants held the machine's cores up for 870 to 2,070 s in all.
+The first run of `a3a915ed` also spent 237 s on contact tables that it then had in its cache. So the fairest pair is the second, with **16% less CPU.** Today's code refuses about three more jobs of 2,088.
+It takes no less CPU than the first version, which never held the speed, and waits 40% less.
+
+## Whole days, simulated
+
+Both were played at `ebe961c2` with seed 0, and `overfly check` held on the first. CHECKOWN
+
+| | p50 / p95, min | refused, late, failed |
+|---|---|---|
+| the reference day with `--previews` | 37.3 / 63.1, and 7.5 / 23.7 for the first preview | 12, 0, 0 |
+| `daylight.jsonl.gz` on `kestrel-real.toml` with `churn-48h.jsonl`, without `--pool` | 56.5 / 280.5 | 230, 13, 1 |
 
 # Results of release 0.3.0
 

@@ -165,3 +165,6 @@ A second review (model-run) read the last fixes.
 | the swarm's clients that send no `Overfly-Waited` | A change let a pooled order keep its client's wait, which eased the workload, and a failing seed passed. Now only the pool's own hold is stated. The pool counts from an order's first try, and that seed, 101000000105740490, is an expected failure. |
 | a pooled trial waits until its crowd has daylight | **Looser.** The 14 hours in which a trial must settle now start later for all of its jobs, by days in a polar winter. |
 | `simulation/test_products.py`, the late capture | **Less exact.** `--since` now takes the planned time, which no removal changes, and the test expects that. Storing the true time would keep both. |
+
+`test_a_station_hails_a_satellite_without_crosslinks_that_has_moved_unheard` failed once, at a load of over 100 on 32 cores. The launcher stood still for three seconds right after it wrote a fault's event, probably on the disk, so three jobs were sent late.
+The check allows that only beside a node's overrun, and the nodes were idle. All promises held. The launcher should state its own lag, which is a known issue. The test is unchanged.

@@ -59,7 +59,7 @@ It takes no less CPU than the first version, which never held the speed, and wai
 
 ## Whole days, simulated
 
-Both were played at `ebe961c2` with seed 0, and `overfly check` held on the first. CHECKOWN
+Both were played at `ebe961c2` with seed 0, and `overfly check` held on both.
 
 | | p50 / p95, min | refused, late, failed |
 |---|---|---|

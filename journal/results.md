@@ -22,24 +22,24 @@ The methods are in [where the time goes](where-the-time-goes.md), [the benchmark
 | One contact with custody, in TLS | 5 Gbit/s | **3.9 to 4.05,** in three pairs | 1.1 |
 | A download; from a site that lacks the product | 8; 5 Gbit/s | 9.5 to 11.3; **4.7** to 5.0 | 3.9; 1.5 |
 | Compiling the kernels; at a second set-up | 45 s; none | 39 s on five cores; none | 165 s; all |
-| `overfly up`: the tutorial; Kestrel | 5 s; 15 s | **7.3 to 8.0; 21 to 27,** on five cores | 8.5; 22 |
+| `overfly up`: the tutorial; Kestrel | 5 s; 15 s | **7.3 to 8.0** on five cores; 11 on 32, once, and **21 to 27** on five | 8.5; 22 |
 | The day in daylight without shared tiles: p95; refused | | 280.5 min; 2.7%, in a whole simulated day | 284 on `kestrel-flight`; 2.6% |
-| The same with shared tiles | 150 min; 0.5% | POOLDAY | |
+| The same with shared tiles | 150 min; 0.5% | **Not played to its end.** At hour 33, before the last changes to sharing, 44 were refused (0.5%), and the p95 of those delivered was already **200**. | |
 | Its worst dawn with shared tiles: p95; refused | | **208;** 3 of 1,511. It was stopped early, and is unchecked. | 94 refused |
 | That day with variation, and on two other maps | 180 min; 1% | **Not played.** | |
 | The flood's orders missed; the other jobs' p95 | 2%; no worse | **14%;** 102 min. The check held. | 32% without `[ground]` |
 | The first preview at p95, in a whole simulated day; the product's p95 | 25 min; no worse | 23.7; 63.1. The check held. | none; 63.5 |
 | Refusals for capacity with an offer; offers admitted at once | 95%; 90% | 274 of 275 on paper; all, and 33 of 33 on real processes | 14% |
 | A large order's dry run | within 25% | not measured again | 201 min quoted and 204 real, but three other orders missed |
-| Everyday commands on Kestrel | under 2 s | **None was timed on a running Kestrel.** On the tutorial's fleet, most take 0.5 to 1.9 s. | |
+| Everyday commands on Kestrel | under 2 s | 0.8 to 1.3 s on an idle Kestrel, in three runs each. **`opportunities` takes up to 2.1, `report` 2.6** and a first `order` 2.0. | |
 | `overfly op try` | seconds | 2.4 to 2.8 s on a small scene, and 6 s on a part of a large one | |
 | The month | 30 days, checked and flat | It ended, and all five promises held. **The check exits 1** for two jobs that were sent late, **sites gain 0.5 MB a day,** and no order was pooled. | 8 days; 2 MB a day |
-| The fault check | holds | FAULTCHECK | |
+| The fault check | holds | Five of nine runs on the last fixes held, 7102 among them. **Three broke only `no-crash`:** a site restarts when its stand-in is killed, as in 0.3.0, and the check does not know that message. One used the token of an ended start. | |
 | New seeds of the swarm | 10,000 hold, but for known issues | **1,560 were played, shortly before the last fixes, and 9 failed.** None reported lost data. One is fixed, three met an error of the swarm, and five are known issues. | |
-| Folders and backups of four releases | open whole | OLDDATA | |
-| CI | passes, in 15 min | CIRESULT | 20 min |
-| `make demo` from a fresh clone | 5 min | DEMO | |
-| The README; the manual | 900; 20,000 words | WORDS | 1,846; |
+| Folders and backups of four releases | open whole | All five folders and three backups of `overfly up` did, with jobs under way. | |
+| CI | passes, in 15 min | It passed at `d561d335`, in 15 min. The two runs before it, on an overloaded machine, each [failed one test](changed-tests.md#before-release-040). | 20 min |
+| `make demo` from a fresh clone | 5 min | 4.5 min, with empty caches of its own | |
+| The README; the manual | 900; 20,000 words | 840; 19,932 | 1,846; 18,217 |
 
 ## The main job's peak, in turn
 

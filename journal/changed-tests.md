@@ -156,7 +156,8 @@ A review (model-run) read every test that changed after `ebe961c2`. No limit or 
 The old pieces were all found whole, but the late start broke the plan, and capturing again was sooner. The test is unchanged.
 
 `test_past_the_limit_nothing_is_answered_until_the_loss_is_accepted[five flipped]` failed once more, on a machine whose disk stalled for seconds. Two sites stood down three seconds after the loss was accepted, and reported it anew.
-A consent names the sites' labels and is good for one try, so that it can never accept a later loss. The test gave it only once. It now gives it again after each new report, as an operator would, and the lapse is a known issue.
+A consent names the sites' labels and is good for one try, so that it can never accept a later loss. The test gave it only once. It now gives it once more if sites stand down and report the loss anew, and the lapse is a known issue.
+A review (model-run) found the first form, with any number of repeats, looser. This one still proves no stall, and has one more wait. The review also found that the swarm no longer tests how ground control infers the wait of a pooled order.
 
 A second review (model-run) read the last fixes.
 

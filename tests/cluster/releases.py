@@ -4,8 +4,8 @@ from pathlib import Path
 
 from tests.commits import checkout
 
-EARLIER_COMMITS = ("950011a7", "b34e4619", "a3a915ed")
-"""The two releases of format 3, which both call themselves 0.2.0, and release 0.3.0."""
+EARLIER_COMMITS = ("950011a7", "b34e4619", "a3a915ed", "08fb9c93")
+"""The two releases of format 3, which both call themselves 0.2.0, and releases 0.3.0 and 0.4.0."""
 
 
 def earlier_source(commit: str) -> Path | None:

@@ -2,7 +2,7 @@
 
     OLD/.venv/bin/python tests/migrations/make_examples.py OLD/examples/small.toml tests/migrations/examples format-2
 
-Format 1 is from commit 3e71279, 2 from e5623a60, 3 from b34e4619, and 7 from a3a915ed.
+Format 1 is from commit 3e71279, 2 from e5623a60, 3 from b34e4619, 7 from a3a915ed, and 9 from 08fb9c93.
 There is an example of `overfly up`, and one of a cluster.
 Each fleet is killed with jobs under way. `expected.json` has what its clients had been told by then.
 """

@@ -12,7 +12,7 @@ from overfly.runtime.layout import Folders
 from overfly.runtime.migrations.folders import check_format, take_over
 from tests.fleets import SMALL
 
-FORMATS = (1, 2, 3, 7)
+FORMATS = (1, 2, 3, 7, 9)
 REWRITTEN = (1, 2)
 """The formats whose values an upgrade writes anew."""
 SITES = ("svalbard", "oregon", "puertollano")

@@ -6,10 +6,9 @@ from unittest.mock import Mock
 
 import pytest
 
-from overfly.dtn.index import Held
+from overfly.dtn.packs import pieces_in
 from overfly.dtn.proofs import is_genuine
 from overfly.ground.records.schema import JOB, decode_record
-from overfly.model import codec
 from overfly.model.errors import InputError
 from overfly.model.ports import PIECES
 from overfly.runtime.cluster import credentials
@@ -54,7 +53,7 @@ def test_every_host_has_its_records_and_takes_the_pieces_of_the_others(
     labels = [label for node in tmp_path.glob("h?/disks/nodes/*") for _, label in read_labels(node, PIECES)]
     keys = [maker_keys(one, next(one.folders.nodes.iterdir()).name) for one in deployments]
     assert labels and all(
-        is_genuine(codec.decode(label, Held).piece, key) for label in labels for key in keys
+        is_genuine(it.piece, key) for row in map(pieces_in, labels) for it in row for key in keys
     )
 
 

@@ -58,7 +58,7 @@ def test_a_format_file_that_is_damaged_with_its_spare_counts_as_missing(tmp_path
         (tmp_path / name).write_bytes(left)
     for _ in range(2):
         open_folder(tmp_path)
-        assert (tmp_path / "format").read_bytes() == b"9\n"
+        assert (tmp_path / "format").read_bytes() == b"11\n"
 
 
 def test_a_file_of_the_user_s_that_is_called_format_is_left_as_it_is(tmp_path: Path) -> None:
@@ -98,7 +98,7 @@ def test_a_folder_with_outputs_of_an_earlier_form_is_refused_untouched(tmp_path:
 def test_a_folder_in_format_1_with_only_products_is_taken_over(tmp_path: Path) -> None:
     in_format_1(tmp_path, is_product=True)
     open_folder(tmp_path)
-    assert (tmp_path / "format").read_bytes() == b"9\n"
+    assert (tmp_path / "format").read_bytes() == b"11\n"
 
 
 def test_a_folder_in_format_1_that_is_refused_for_another_reason_is_not_taken_over(tmp_path: Path) -> None:

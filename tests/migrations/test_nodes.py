@@ -12,6 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.dtn.index import Held
+from overfly.dtn.packs import pieces_in
 from overfly.dtn.proofs import Warrantor, is_genuine, matches_digest
 from overfly.dtn.store import is_intact
 from overfly.ground.products.parts import label_of, products_in, read_part
@@ -81,9 +82,8 @@ def test_every_site_has_the_records_and_every_piece_is_intact(tmp_path: Path, nu
     pieces = []
     for node in folders_of(data).nodes.iterdir():
         with closing(SqliteDisk(node)) as disk:
-            pieces += [
-                (codec.decode(label, Held).piece, disk.get(PIECES, key)) for key, label in disk.labels(PIECES)
-            ]
+            rows = ((pieces_in(label), disk.get(PIECES, key)) for key, label in disk.labels(PIECES))
+            pieces += [(held.piece, data[held.extent]) for row, data in rows for held in row]
     assert pieces and all(is_intact(piece, content) for piece, content in pieces)
 
 

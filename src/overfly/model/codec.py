@@ -35,12 +35,12 @@ from msgspec import Raw, Struct, ValidationError, msgpack
 
 from overfly.model.identity import Era
 
-FORMAT = 9
+FORMAT = 11
 """The number of the format that this release writes. Each release that adds to the format raises it by one.
 
 A release opens folders of the next format too. So one whose data the last release would misread raises it by two.
 """
-PROTOCOL = 4
+PROTOCOL = 5
 """Nodes serve together only if they have the same. A release raises it if the one before could not follow it."""
 OTHER_PROTOCOL = "its release cannot serve beside this one; put the same release on every host"
 _FIRST_STAMPED_FORMAT = 3

@@ -71,6 +71,19 @@ def test_a_fault_after_the_plan_has_done_with_a_node_is_no_excuse(draft: Draft) 
     draft.breaks(Rule.LATE, NO_OVERLAP)
 
 
+def test_the_stop_of_a_host_is_an_excuse_from_when_it_was_begun_and_no_sooner(draft: Draft) -> None:
+    make_late(draft)
+    booked = draft.event("booked")
+    booked["nodes"].append(SPARE)
+    booked["spans"] = {SPARE: [50, 90]}
+    draft.fault(200, "reboot", SPARE, 20)
+    blame(draft, 230, SPARE)
+    draft.event("fault", phase="begin")["struck_s"] = 80
+    draft.passes()
+    draft.event("fault", phase="begin")["struck_s"] = 120
+    draft.breaks(Rule.LATE, NO_OVERLAP)
+
+
 def test_a_fault_before_a_reservation_counts_only_if_the_reservation_was_given_up_for_it(
     draft: Draft,
 ) -> None:

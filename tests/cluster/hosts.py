@@ -136,9 +136,11 @@ class Hosts:
         """Return a mission time by which a command that is started now runs. The check wants no job due earlier."""
         return round(HostBundle.open(self.bundles).cluster.mission_s(time.time() + START_WALL_S))
 
-    def declare(self, kind: str, *names: str) -> None:
-        """Note for `check_record` that a fault of this kind has just struck these hosts."""
-        self._faults += ({"kind": kind, "host": name, "from": time.time()} for name in names)
+    def strike(self, kind: str, name: str, kill: bool = False) -> None:
+        """Stop a host, and declare that to `check_record` as a fault of this kind."""
+        struck = time.time()
+        self.stop(name, kill=kill)
+        self._faults.append({"kind": kind, "host": name, "struck": struck, "from": time.time()})
 
     def check_record(self, played: Path, *earlier_records: Path) -> Path:
         """Stop the hosts once they are idle, and return their merged record, which must keep every promise."""

@@ -62,17 +62,17 @@ def without_change(asked: Json) -> Json:
     return asked | {"steps": steps}
 
 
-def test_an_upgrade_under_load_keeps_every_promise(tmp_path: Path) -> None:
+@pytest.mark.parametrize("commit", EARLIER_COMMITS[-2:])
+def test_an_upgrade_under_load_keeps_every_promise(tmp_path: Path, commit: str) -> None:
     """The earlier release's client plays the workload, while first one host is upgraded and then the others."""
-    if (earlier := earlier_source(EARLIER_COMMITS[-1])) is None:
+    if (earlier := earlier_source(commit)) is None:
         pytest.skip("this checkout lacks the git history of earlier releases")
     workload, played = tmp_path / "jobs.jsonl", tmp_path / "played"
     with hosts_in(tmp_path) as hosts:
 
         def upgrade(*names: str) -> None:
             for name in names:
-                hosts.stop(name)
-                hosts.declare("reboot", name)
+                hosts.strike("reboot", name)
             hosts.start(*names)
 
         hosts.init(SPEED, source=earlier)

@@ -199,6 +199,8 @@ class Fault(Logged):
     phase: Literal["begin", "end"]
     nodes: tuple[str, ...] = ()
     for_s: float | None = None
+    struck_s: float | None = None
+    """When an operator began to strike a whole host. Its nodes went down between then and the event."""
 
 
 class JobEvent(Logged):

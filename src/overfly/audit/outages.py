@@ -33,6 +33,8 @@ class Outage:
     for_s: float | None
     begin_s: float
     end_s: float = math.inf
+    onset_s: float = 0.0
+    """For how long before `begin_s` the fault was being brought about, as an operator has declared."""
 
     @property
     def for_good(self) -> bool:
@@ -40,7 +42,7 @@ class Outage:
 
     @property
     def struck_s(self) -> float:
-        return self.end_s if self.kind in ONE_SHOT else self.begin_s
+        return self.end_s if self.kind in ONE_SHOT else self.begin_s - self.onset_s
 
     def __str__(self) -> str:
         return f"the {self.kind} of {', '.join(self.nodes)} ({self.begin_s:.1f} to {self.end_s:.1f} s)"
@@ -57,7 +59,8 @@ class Outages:
             if event.phase == "begin":
                 # A replaced host plays a fault again. That must not reopen the one that has ended.
                 unended = [other for other in begun.get(name, ()) if other.end_s == math.inf]
-                begun[name] = [*unended, outage := Outage(*name, event.t)]
+                onset_s = 0.0 if event.struck_s is None else event.t - event.struck_s
+                begun[name] = [*unended, outage := Outage(*name, event.t, onset_s=onset_s)]
                 self.all.append(outage)
                 for node in outage.nodes:
                     self._of[node].append(outage)

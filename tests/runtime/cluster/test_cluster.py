@@ -157,13 +157,25 @@ def test_a_power_cut_lasts_for_each_node_until_it_starts(bundle: HostBundle, tmp
     path, (first, second, *_) = tmp_path / "host_faults.jsonl", bundle.cluster.hosts[5].nodes
     path.write_text(json.dumps({"kind": "reboot", "host": "o0", "from": 1010}))
     faults = {
-        fault.node: fault for fault in read_host_faults(path, bundle, {first: [0, 500, 900], second: [0]})
+        fault.node: fault for fault, _ in read_host_faults(path, bundle, {first: [0, 500, 900], second: [0]})
     }
     assert len(faults) == 20 and faults[first].at == 300
     assert faults[first].for_s == pytest.approx(200, abs=0.01) and faults[second].for_s is None
 
     path.write_text(json.dumps({"kind": "isolate", "hosts": ["o0"], "from": 1010, "until": 1020}))
     with pytest.raises(InputError, match="line 1: only hosts that have stations"):
+        read_host_faults(path, bundle, {})
+
+
+def test_the_stop_of_a_host_is_declared_with_the_time_that_it_took(
+    bundle: HostBundle, tmp_path: Path
+) -> None:
+    path, stop = tmp_path / "host_faults.jsonl", {"kind": "reboot", "host": "o0", "from": 1010}
+    path.write_text(json.dumps(stop | {"struck": 1008}))
+    assert {(it.struck_s, it.fault.at) for it in read_host_faults(path, bundle, {})} == {(240, 300)}
+
+    path.write_text(json.dumps(stop | {"struck": 1011}))
+    with pytest.raises(InputError, match="line 1: `struck` must lie between"):
         read_host_faults(path, bundle, {})
 
 

@@ -29,10 +29,10 @@ from overfly.runs.history import HistoryEntry
 from overfly.runs.record import EVENTS_FOLDER, FAULTS, HISTORY, VARIATION, VERSIONS_FOLDER, WORKLOAD, Record
 from overfly.runs.summary import Summary
 from overfly.runtime.cluster.credentials import FLEET, HostBundle
-from overfly.runtime.cluster.host_faults import read_host_faults
+from overfly.runtime.cluster.host_faults import Declared, read_host_faults
 from overfly.runtime.host.rotation import files_of, put_back, read_meters, whole_lines
 from overfly.workloads.changes import write_version
-from overfly.workloads.faults import Fault, read_variation, write_faults
+from overfly.workloads.faults import read_variation, write_faults
 
 
 def merge(
@@ -104,10 +104,10 @@ def _write_versions(out: Path, first: Fleet, almanac: Almanac) -> None:
         write_version(path, almanac.up_to(number).fleet_at(first, math.inf), path)
 
 
-def _declare(record: Record, faults: Sequence[Fault]) -> None:
+def _declare(record: Record, faults: Sequence[Declared]) -> None:
     log = record.events("_machines")
-    for fault in faults:
+    for fault, struck_s in faults:
         node = fault.node or fault.nodes[0]
-        log.write(fault.at, node, "fault", fault.line() | {"phase": "begin"})
+        log.write(fault.at, node, "fault", fault.line() | {"phase": "begin", "struck_s": struck_s})
         if fault.for_s is not None:
             log.write(fault.at + fault.for_s, node, "fault", fault.line() | {"phase": "end"})

@@ -25,7 +25,7 @@ from tests.simulation.test_outages import answer
 from tests.swarm.removing import with_settings
 
 
-@pytest.mark.parametrize("path", ["/v1/backup", "/v1/backup/segments/1"])
+@pytest.mark.parametrize("path", ["/v1/backup", "/v1/backup/segments/1", "/v1/backup/digests/1"])
 def test_a_read_that_fails_later_is_a_503_and_does_not_reach_the_driver(path: str) -> None:
     read: Future[None] = Future()
 

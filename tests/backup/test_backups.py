@@ -74,6 +74,9 @@ class Api(Client):
     def segment(self, number: int) -> list[SavedJob]:
         return [SavedJob(number, self.history("archived"))]
 
+    def archive_digest(self, count: int) -> str:
+        return f"of {count} segments"
+
     def status(self, key: str) -> JobRecord:
         return self.records[key]
 

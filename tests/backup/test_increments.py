@@ -6,12 +6,12 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from overfly.backup.folder import Backup, DamagedBackup, product_name
+from overfly.backup.folder import Backup, DamagedBackup, product_name, write_manifest
 from overfly.backup.lost_folders import Leftovers
 from overfly.backup.take import take_backup
 from overfly.model.calls.backup import SavedJob, Snapshot
-from overfly.model.errors import InputError
-from tests.backup.test_backups import Api, products_in
+from overfly.model.errors import InputError, OverflyError
+from tests.backup.test_backups import Api, product_of, products_in
 from tests.backup.test_removed_products import Removing, fates
 
 
@@ -61,6 +61,61 @@ def test_no_increment_follows_a_backup_of_another_era(series: Path) -> None:
     (api := NextDay()).era = 7
     with pytest.raises(InputError, match="take a whole backup"):
         take_backup(api, series / "3", after=series / "2")
+
+
+class OtherCopy(NextDay):
+    """It has archived another job in its first segment."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.deliver("other")
+
+    def archive_digest(self, count: int) -> str:
+        return f"of {count} other segments"
+
+    def segment(self, number: int) -> list[SavedJob]:
+        return super().segment(number) if number > 1 else [SavedJob(number, self.history("other"))]
+
+    def snapshot(self) -> Snapshot:
+        return replace(super().snapshot(), jobs=super().snapshot().jobs[:1])
+
+
+@pytest.mark.parametrize(
+    ("backed_up", "kept"),
+    [(Api(), OtherCopy()), (Removing("archived"), Api()), (Removing(horizon_s=6), Api())],
+    ids=["archived", "deleted", "expired"],
+)
+def test_no_increment_follows_a_backup_of_a_copy_that_has_gone_another_way(
+    tmp_path: Path, backed_up: Api, kept: Api
+) -> None:
+    take_backup(backed_up, tmp_path / "0")
+    with pytest.raises(InputError, match=r"another copy of this fleet.*take a whole backup"):
+        take_backup(kept, tmp_path / "1", after=tmp_path / "0")
+
+
+def test_an_increment_has_a_product_of_which_a_copy_had_made_another_under_that_key(tmp_path: Path) -> None:
+    take_backup(api := Api(), tmp_path / "0")
+    api.deliver("other")
+    api.records["recent"] = replace(api.records.pop("other"), key="recent")
+    api.fetch_product = lambda _, path: path.write_bytes(product_of("other"))
+    take_backup(api, tmp_path / "1", after=tmp_path / "0")
+    assert products_in(Backup.verified(tmp_path / "1"))["recent"] == product_of("other")
+
+
+def test_an_increment_saves_the_archive_again_if_the_earlier_backup_has_no_digest(tmp_path: Path) -> None:
+    earlier = take_backup(Api(), tmp_path / "0")
+    write_manifest(earlier.folder, replace(earlier.manifest, archive_sha256=""))
+    take_backup(OtherCopy(), tmp_path / "1", after=earlier.folder)
+    backup = Backup.verified(tmp_path / "1")
+    assert products_in(backup) == {key: product_of(key) for key in ("other", "recent", "under way")}
+    assert backup.manifest.statuses == {"delivered": 3} and len(list(backup.folder.glob("products/*"))) == 2
+
+
+def test_no_backup_is_made_across_an_accepted_loss(tmp_path: Path) -> None:
+    api = Api()
+    api.while_fetching = lambda: setattr(api, "era", 7)
+    with pytest.raises(OverflyError, match="a loss was accepted meanwhile"):
+        take_backup(api, tmp_path / "0")
 
 
 @pytest.mark.parametrize("gone", ["0", "0/products"])

@@ -101,6 +101,8 @@ class Manifest(Extensible, frozen=True):
     sites: int | None = None
     """How many control sites the fleet had."""
     numbering: Numbering | None = None
+    archive_sha256: str = ""
+    """The fleet's digest of those `segments`. If there is none, an increment on this backup saves them all again."""
 
 
 def segment_name(number: int) -> str:
@@ -154,7 +156,7 @@ class Backup(Struct, frozen=True):
     folder: Path
     manifest: Manifest
     earlier: tuple["Backup", ...] = ()
-    """Once an increment is `verified`: the backups that it rests on, the latest first."""
+    """Once an increment is `verified` or `complete`: the backups that it rests on, the latest first."""
 
     @classmethod
     def unverified(cls, folder: Path) -> Self:
@@ -177,12 +179,12 @@ class Backup(Struct, frozen=True):
 
     @classmethod
     def complete(cls, folder: Path) -> Self:
-        """Open the backup in `folder`, if it and all that it rests on have their files. Only the manifests are read."""
+        """Open the backup in `folder` and all that it rests on, if they have their files. Only manifests are read."""
         series = list(cls.series(folder))
         for one in series:
             if missing := [name for name in one.manifest.files if not (one.folder / name).is_file()]:
                 raise DamagedBackup(one.folder, [f"{name} is missing" for name in missing])
-        return series[0]
+        return cls(folder, series[0].manifest, tuple(series[1:]))
 
     @classmethod
     def series(cls, folder: Path) -> Iterator[Self]:

@@ -8,6 +8,9 @@ Copying takes time, and more jobs are delivered meanwhile. So a new snapshot is 
 round finds no new product. The backup then reflects the time at which it finished, and not the time at which it began.
 
 A product may be removed before it has been copied. The backup then has its tombstone, even if the snapshot has not.
+
+An increment leaves out only what it has proved the earlier backups to have: segments by the fleet's digest of them, and
+products by their checksums. A copy of a fleet has the same id and era, and may have archived other jobs.
 """
 
 import hashlib
@@ -36,7 +39,7 @@ from overfly.client import Client
 from overfly.ground.records.carrying_over import bare_history
 from overfly.model.calls.audit_log import AnyEntry
 from overfly.model.calls.backup import SavedJob, Snapshot
-from overfly.model.errors import Gone, InputError, NoAnswer, OverflyError
+from overfly.model.errors import Gone, InputError, NoAnswer, NotFound, OverflyError
 from overfly.model.jobs.expiry import Horizon
 from overfly.model.jobs.history import JobHistory
 from overfly.model.jobs.job import Delivery, JobRecord
@@ -67,10 +70,15 @@ def take_backup(
         raise InputError(f"--reuse: {reuse} is not a backup; name a folder that `overfly backup` wrote")
     with files.new_private_folder(folder) as draft:
         copier = _Copier(client, draft, reuse, without_product)
+        first = client.snapshot()
         if after is not None:
-            copier.go_on_from(Backup.complete(after), client.snapshot())
+            copier.go_on_from(Backup.complete(after), first)
         for _ in range(MAX_ROUNDS):
             snapshot, taken, products = client.snapshot(), datetime.now(UTC), copier.products
+            if snapshot.era != first.era:
+                raise OverflyError(
+                    "no backup was made, since a loss was accepted meanwhile; take a whole backup"
+                )
             jobs = copier.copy(snapshot)
             if copier.products == products:
                 break
@@ -107,8 +115,7 @@ class _Copier:
         self._histories: dict[str, JobHistory] = {}
         self._segments = 0
         self._after: Earlier | None = None
-        self._in_earlier: set[str] = set()
-        """The jobs that the backup before this increment shows delivered, but not archived."""
+        self._earlier: Backup | None = None
         self._gone: dict[str, JobRecord] = {}
         """The tombstones of the products that could not be copied, until a segment has them."""
         self.products = 0
@@ -127,15 +134,37 @@ class _Copier:
                 "take a whole backup"
             )
         path = os.path.relpath(earlier.folder.resolve(), self._folder)
-        self._after = Earlier(path, sha256_of(earlier.folder / files.MANIFEST))
-        self._segments, recent = manifest.segments, earlier.recent_jobs()
-        self._archived = Counter(manifest.statuses) - _statuses_of(recent)
+        self._earlier, self._after = earlier, Earlier(path, sha256_of(earlier.folder / files.MANIFEST))
+        if manifest.archive_sha256:
+            if not self._has_gone_on_from(manifest, recent := earlier.recent_jobs(), snapshot):
+                raise InputError(
+                    f"--after: {earlier.folder} is of another copy of this fleet, which had archived or removed "
+                    "other jobs; take a whole backup"
+                )
+            self._segments = manifest.segments
+            self._archived = Counter(manifest.statuses) - _statuses_of(recent)
         for key in manifest.without_product:
             try:
                 self._copy_product(self._client.status(key), snapshot.horizon)
+            except NotFound:  # Only another copy of the fleet had this job, and had not archived it.
+                continue
             except NoAnswer:
                 self._without_product[key] = True
-        self._in_earlier = {job.history.record.key for job in recent if job.history.record.delivery}
+        for key in sorted(snapshot.horizon.spared - manifest.horizon.spared):
+            self._copy_product(self._client.status(key), snapshot.horizon)
+
+    def _has_gone_on_from(self, manifest: Manifest, recent: list[SavedJob], snapshot: Snapshot) -> bool:
+        """Return whether the fleet's archive begins with a backup's, and the products are gone that it leaves out."""
+        deleted = (job.history.record.key for job in recent if job.history.record.removed)
+        try:
+            return (
+                manifest.archive_sha256 == self._client.archive_digest(manifest.segments)
+                and manifest.horizon.products_s <= snapshot.horizon.products_s
+                and manifest.horizon.jobs_s <= snapshot.horizon.jobs_s
+                and all(self._client.status(key).removed for key in deleted)
+            )
+        except NotFound:
+            return False
 
     def copy(self, snapshot: Snapshot) -> list[SavedJob]:
         """Copy the snapshot's archive segments and products that the backup lacks. Return its unarchived jobs."""
@@ -181,6 +210,7 @@ class _Copier:
             self._after,
             snapshot.sites,
             snapshot.numbering,
+            self._client.archive_digest(snapshot.segments),
         )
         files.write_manifest(self._folder, manifest)
 
@@ -213,10 +243,10 @@ class _Copier:
         return replace(known, record=record)
 
     def _copy_product(self, record: JobRecord, horizon: Horizon) -> None:
-        delivery = (
-            None if horizon.shown(record).removed or record.key in self._in_earlier else record.delivery
-        )
+        delivery = None if horizon.shown(record).removed else record.delivery
         if delivery is None or (name := product_name(delivery)) in self._checksums:
+            return
+        if self._earlier is not None and self._earlier.product(delivery):
             return
         if record.key in self._without_product:
             self._without_product[record.key] = True

@@ -14,7 +14,7 @@ from overfly.client.connection import AnyPath, Confirming, decoded, query_string
 from overfly.client.jobs import JobCalls
 from overfly.imaging.named_files import named_files
 from overfly.model.calls.audit_log import MAX_PER_PAGE, AnyEntry, TrailPage, TrailQuery
-from overfly.model.calls.backup import BackupTaken, SavedJob, Snapshot
+from overfly.model.calls.backup import ArchiveDigest, BackupTaken, SavedJob, Snapshot
 from overfly.model.calls.principal import Principal, QuotaChange
 from overfly.model.errors import (
     InputError,
@@ -217,6 +217,10 @@ class OperatorCalls(JobCalls):
     def segment(self, number: int) -> list[SavedJob]:
         """Return the jobs in one segment of the archive, for a backup. This needs an operator's token."""
         return self._ask(list[SavedJob], "GET", f"/v1/backup/segments/{number}")
+
+    def archive_digest(self, count: int) -> str:
+        """Return the digest of the archive's first `count` segments, for a backup. This needs an operator's token."""
+        return self._ask(ArchiveDigest, "GET", f"/v1/backup/digests/{count}").sha256
 
     def note_backup(self, mission_s: float) -> None:
         """Tell the fleet that a backup of it at `mission_s` has been verified. This needs an operator's token."""

@@ -1,5 +1,6 @@
 """Serves the snapshot and the archive that `overfly backup` reads. Any site can read them without the leader."""
 
+import hashlib
 from collections.abc import Awaitable
 
 import msgspec
@@ -9,20 +10,24 @@ from msgspec.structs import replace
 from overfly.aio.bridge import awaited
 from overfly.api.guards.access import OPERATORS_ONLY, holder_of
 from overfly.api.replies import as_http_errors, as_json, json_body, respond
+from overfly.ground.records.archive import DIGESTS_PER_READ
 from overfly.ground.records.families import Part, prefixes_in
 from overfly.ground.records.schema import (
+    DIGEST,
     HEAD,
     JOBS_AND_HEAD,
     PAUSE,
     decode_record,
+    digests_in,
     head_of,
     pause_of,
+    read_all,
     unpack,
 )
 from overfly.ground.site import SiteCore
 from overfly.model import codec
 from overfly.model.calls.audit_log import TOPICS, count_in, count_key
-from overfly.model.calls.backup import BackupTaken, SavedJob, Snapshot
+from overfly.model.calls.backup import ArchiveDigest, BackupTaken, SavedJob, Snapshot
 from overfly.model.calls.listing import Change
 from overfly.model.errors import Unavailable
 from overfly.model.fleets.numbering import Numbering
@@ -44,6 +49,11 @@ def backup_routes(site: SiteCore, fleet_id: str = "", upgrade: Upgrade = no_upgr
     async def segment(number: int) -> Response:
         """Get the jobs in one segment of the archive, counted from 1."""
         return await awaited(spawn(_answer(_segment(site, number))))
+
+    @routes.get("/digests/{count}")
+    async def digest(count: int) -> Response:
+        """Get the digest of the archive's first so many segments, by which an increment knows its earlier backup."""
+        return await awaited(spawn(_answer(_digest(site, count))))
 
     @routes.post("/taken")
     async def taken(request: Request) -> Response:
@@ -98,6 +108,16 @@ async def _snapshot(site: SiteCore, fleet_id: str, upgrade: Upgrade = no_upgrade
         trail={topic: count_in(trail.get(count_key(topic))) for topic in TOPICS},
         numbering=Numbering.of(site.fleet),
     )
+
+
+async def _digest(site: SiteCore, count: int) -> ArchiveDigest | Answer:
+    head = head_of(await site.host.records.get(HEAD))
+    if not 0 <= count <= head.count:
+        return Answer(404, reason=f"there are no {count} segments; the archive has {head.count}")
+    entries = read_all(site.host.records, DIGEST, DIGESTS_PER_READ)
+    digests = digests_in([(entry.key, entry.value) async for entry in entries])
+    first = [digests.get(number) for number in range(1, count + 1)]
+    return ArchiveDigest(hashlib.sha256(codec.encode_bare(first)).hexdigest())
 
 
 async def _segment(site: SiteCore, number: int) -> list[SavedJob] | Answer:

@@ -60,7 +60,7 @@ _BY_KEY = "archived by key"
 _BY_PLACE = "archived by place"
 _SET_ASIDE = "segments set aside"
 _DIGEST_BYTES = 32
-_DIGESTS_PER_READ = 2000
+DIGESTS_PER_READ = 2000
 SEGMENTS_PER_READ = 30
 """A watcher that catches up gets so many at once, since each of its reads takes round trips between the sites."""
 
@@ -198,7 +198,7 @@ class Archive:
         if not self.has_counted and era_in(self._disk.labels) == era and await self._is_count_vouched_for():
             self.count, self.era, self.has_counted = count_in(self._disk.label), era, True
             return
-        entries = read_all(self._host.records, DIGEST, _DIGESTS_PER_READ)
+        entries = read_all(self._host.records, DIGEST, DIGESTS_PER_READ)
         digests = digests_in([(entry.key, entry.value) async for entry in entries])
         here = {number: summary.digest for number, summary in summaries_in(self._disk.labels).items()}
         others = [number for number, digest in here.items() if digests.get(number) not in (digest, UNVOUCHED)]

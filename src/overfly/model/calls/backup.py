@@ -54,6 +54,12 @@ class Snapshot(Struct, frozen=True):
     numbering: Numbering | None = None
 
 
+class ArchiveDigest(Struct, frozen=True):
+    """What tells the first so many segments of an archive from those of any other, such as a copy's that has run on."""
+
+    sha256: str
+
+
 class BackupTaken(Struct, frozen=True, forbid_unknown_fields=True):
     """Word from `overfly backup` that it has verified a backup."""
 

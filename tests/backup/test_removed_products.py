@@ -132,6 +132,42 @@ def test_a_restore_learns_of_later_removals_from_the_logs(tmp_path: Path) -> Non
     assert fates(backup, tmp_path / "data", left, "archived", "recent") == ["expired", "deleted"]
 
 
+class Sparing(Removing):
+    """The horizon has passed both products, and a job under way reads one."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._horizon = Horizon(6, spared=frozenset({"archived"}))
+
+
+@pytest.mark.parametrize(
+    ("later", "fate"),
+    [
+        ({}, None),
+        ({"products_s": 8, "spared": ["archived"]}, None),
+        ({"products_s": 8}, None),
+        ({"products_s": 4, "spared": []}, None),
+        ({"products_s": 6, "spared": []}, "expired"),
+        ({"products_s": 8, "spared": []}, "expired"),
+    ],
+)
+def test_a_restore_keeps_a_spared_product_unless_it_is_shown_to_have_expired_since(
+    tmp_path: Path, later: dict[str, object], fate: str | None
+) -> None:
+    left = (
+        log(tmp_path / "lost", {"event": "expired", "jobs_s": 0, "era": 0} | later) if later else Leftovers()
+    )
+    backup = take_backup(Sparing(), tmp_path / "backup")
+    assert fates(backup, tmp_path / "data", left, "archived", "recent") == [fate, "expired"]
+
+
+def test_an_increment_has_a_spared_product_that_had_expired_in_another_copy(tmp_path: Path) -> None:
+    take_backup(Removing(horizon_s=6), tmp_path / "0")
+    take_backup(Sparing(), tmp_path / "1", after=tmp_path / "0")
+    backup = Backup.verified(tmp_path / "1")
+    assert fates(backup, tmp_path / "data", Leftovers(), "archived", "recent") == [None, "expired"]
+
+
 def test_reclaim_gives_no_product_that_a_sites_folder_shows_removed(tmp_path: Path) -> None:
     record = delivered("a")
     with closing(SqliteDisk(station := tmp_path / "station")) as disk:

@@ -118,6 +118,22 @@ def test_a_product_is_neither_deleted_nor_expired_while_a_job_under_way_reads_it
     stage.keeps_every_promise()
 
 
+def test_a_spared_product_stays_while_the_policy_of_the_day_keeps_it(tmp_path: Path) -> None:
+    """A restored fleet has no policy, and is promised that nothing more expires."""
+    stage = Reading(tmp_path, reader("west", not_before_s=2 * 3600), at_s=ARCHIVED_S)
+    stage.until("booked", job="joined")
+    stage.call(lambda core: core.expiry.change(ExpiryChange(products_days=1 / 24), FIRST_OPERATOR))
+    assert stage.until("expired")["spared"] == ["west"]
+    stage.call(lambda core: core.expiry.change(ExpiryChange(), FIRST_OPERATOR))
+    stage.until("delivered", job="joined")
+    stage.run(3600)
+    assert [stage.ask(stage.leader(), "product", key).code for key in ("west", "east")] == [200, 410]
+    stage.call(lambda core: core.expiry.change(ExpiryChange(products_days=1 / 8), FIRST_OPERATOR))
+    stage.run(1200)
+    assert stage.ask(stage.leader(), "product", "west").code == 410
+    stage.keeps_every_promise()
+
+
 def test_a_refused_reader_holds_nothing_and_is_told_a_deadline_that_fits(tmp_path: Path) -> None:
     stage = Reading(tmp_path)
     stage.until("booked", job="east")

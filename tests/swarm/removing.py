@@ -132,9 +132,13 @@ class RemovalWatch:
         if revision and HEAD in put:
             before, self._horizon = self._horizon, head_of(self._world.cluster.get(HEAD)).horizon
             allowed = before.merged(policy_of(self._world.cluster.get(EXPIRY)).horizon_at(now_s))
-            times = self._horizon.merged(Horizon())
+            now = self._horizon
+            is_within = (
+                before.products_s <= now.products_s <= allowed.products_s
+                and before.jobs_s <= now.jobs_s <= allowed.jobs_s
+            )
             comes_back = self.removed_s.keys() & self._horizon.spared
-            if before.merged(times) != times or allowed.merged(times) != allowed or comes_back:
+            if not is_within or comes_back:
                 self._problems.append(f"removal: at {now_s:.1f} s, {before} becomes {self._horizon}")
         for record in self._trial.records():
             if record.delivery and self._horizon.covers_product(record):

@@ -51,6 +51,7 @@ class _Expiry(Struct, frozen=True):
     era: Era
     products_s: float
     jobs_s: float
+    spared: frozenset[str] | None = None
 
 
 class Logged(NamedTuple):
@@ -65,13 +66,15 @@ class Logged(NamedTuple):
     horizons: list[tuple[Path, Era, Horizon]]
 
 
-def read_logs(logs: Iterable[Path]) -> Logged:
+def read_logs(logs: Iterable[Path], spared: frozenset[str] = frozenset()) -> Logged:
+    """An expiry that does not list what it has spared is taken to have left the products in `spared` alone."""
     latest, last_s, names = dict[str, tuple[_JobEvent, Path]](), 0.0, set[tuple[Path, str]]()
     deleted, horizons = list[tuple[Path, JobId]](), list[tuple[Path, Era, Horizon]]()
     for log in logs:
         lines = _lines_of(log)
-        expiries = _events(lines, b'"expired"', _Expiry)
-        horizons += ((log, expiry.era, Horizon(expiry.products_s, expiry.jobs_s)) for expiry in expiries)
+        for it in _events(lines, b'"expired"', _Expiry):
+            horizon = Horizon(it.products_s, it.jobs_s, spared if it.spared is None else it.spared)
+            horizons.append((log, it.era, horizon))
         names.update((log, start.fleet_id) for start in _events(lines, b'"fleet_id"', _Start))
         for event in _events(lines, b'"job"', _JobEvent):
             if event.event == "product_deleted":

@@ -51,7 +51,7 @@ class Since:
         backup, data = self._backup, self._data
         recent = (job.history for job in backup.recent_jobs() if not job.history.record.ended)
         under_way = [Mention.of_record(backup.folder, history.record, pack(history)) for history in recent]
-        logged, logged_s, names, deleted, horizons = read_logs(left.logs)
+        logged, logged_s, names, deleted, horizons = read_logs(left.logs, backup.manifest.horizon.spared)
         for log, name in names:
             disks.kinship.note(self._homes[log], [("name", name)])
         taken_s = backup.manifest.mission_s
@@ -127,12 +127,14 @@ class Since:
     def _common_horizon(self, jobs: Iterable[JobRecord]) -> Horizon:
         """Return the latest horizon that expires nothing which the jobs' own horizons spare."""
         latest = self._horizon_of(FIRST_ERA)
-        products_s, jobs_s = latest.products_s, latest.jobs_s
+        products_s, jobs_s, spared = latest.products_s, latest.jobs_s, set()
         for job in jobs:
-            if job.ended_s is not None and not (own := self._horizon_of(job.era)).covers_job(job):
+            if job.key in (own := self._horizon_of(job.era)).spared:
+                spared.add(job.key)
+            if job.ended_s is not None and not own.covers_job(job):
                 jobs_s = min(jobs_s, job.ended_s)
-                products_s = products_s if own.covers_product(job) else min(products_s, job.ended_s)
-        return replace(latest, products_s=products_s, jobs_s=jobs_s)
+                products_s = products_s if own.has_passed(job) else min(products_s, job.ended_s)
+        return replace(latest, products_s=products_s, jobs_s=jobs_s, spared=frozenset(spared))
 
     def _refuse_strangers(self, kin: set[Path], named: set[Path]) -> None:
         """Raise `InputError` if a folder would add to the backup, and is not known to be of its fleet.

@@ -7,7 +7,7 @@ A deletion writes a *tombstone*: the job's record once more, with `removed` set.
 The tombstone follows it through the stream of changes, into the archive and into backups, and is as safe as it is.
 
 No write removes a product that a job under way reads: see `sequencer/sources.py`. A deletion is turned down, and the
-horizon spares it until it is needed no more.
+horizon spares it at least until it is needed no more.
 
 A site logs `removal_asked` before it writes, so the logs explain every removal, even if the site dies just after.
 """
@@ -141,23 +141,33 @@ class Removals:
         if membership.lead is None or membership.leader in (None, host.name):
             return
         surely_past_s = min(host.now(), membership.lead.sent_s) - SKEW_S
-        after = before.merged(policy_of(policy).horizon_at(surely_past_s))
+        due = policy_of(policy).horizon_at(surely_past_s)
+        after = before.merged(due)
         if max(after.products_s - before.products_s, after.jobs_s - before.jobs_s) < step_s:
             if not before.spared:
                 return
             after = before
-        after = replace(after, spared=await self._to_spare(after) if needs else frozenset())
+        needed = await self._needed() if needs else frozenset()
+        after = replace(after, spared=await self._to_spare(needed, before.spared, after, due))
         if after != before:
             host.log(RemovalAsked(before_s=after.products_s))
             moved = replace(head_of(head), horizon=after)
             if await self._commit({HEAD: head, EXPIRY: policy, NEEDS: needs}, {HEAD: encode(moved)}):
-                host.log(Expired(after.products_s, after.jobs_s, moved.era))
+                host.log(Expired(after.products_s, after.jobs_s, moved.era, sorted(after.spared)))
 
-    async def _to_spare(self, horizon: Horizon) -> frozenset[str]:
-        """Return the products that are needed and still there, and that `horizon` has passed."""
-        keys = [entry.key.removeprefix(NEEDED) async for entry in read_all(self._host.records, NEEDED, 1000)]
+    async def _needed(self) -> frozenset[str]:
+        entries = read_all(self._host.records, NEEDED, 1000)
+        return frozenset([entry.key.removeprefix(NEEDED) async for entry in entries])
+
+    async def _to_spare(
+        self, needed: frozenset[str], spared: frozenset[str], horizon: Horizon, due: Horizon
+    ) -> frozenset[str]:
+        """Return the products that `horizon` has passed, and that are needed, or spared and not yet `due` to expire."""
+        if not (keys := sorted(needed | spared)):
+            return frozenset()
         records = (it for it in await self._registry.records(keys) if it and it.delivery and not it.removed)
-        return frozenset(record.key for record in records if horizon.has_passed(record))
+        passed = filter(horizon.has_passed, records)
+        return frozenset(it.key for it in passed if it.key in needed or not due.has_passed(it))
 
     async def _commit(self, read: Mapping[str, Entry | None], put: Mapping[str, bytes]) -> bool:
         expect = {key: revision_of(entry) for key, entry in read.items()}

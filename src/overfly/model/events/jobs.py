@@ -204,3 +204,5 @@ class Expired(Event):
     products_s: float
     jobs_s: float
     era: Era
+    spared: Sequence[str]
+    """The jobs whose products outlast that, since other jobs have been reading them."""

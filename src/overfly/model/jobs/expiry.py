@@ -2,7 +2,8 @@
 
 An operator's *policy* says how long things are kept. It moves the *horizon*, which never moves back: whatever ended
 before the horizon has expired. So one write expires any number of jobs, and a longer policy brings nothing back.
-Only a product that a job under way reads outlasts the horizon, and it expires when no such job is left.
+Only a product that a job under way reads outlasts the horizon. It expires once no such job is left, and the policy
+that holds then does not keep it.
 
 An expired job keeps its record, and so its key and its status. It leaves the lists, and loses its history.
 """
@@ -28,12 +29,13 @@ class Horizon(Extensible, frozen=True):
     products_s: float = 0.0
     jobs_s: float = 0.0
     spared: frozenset[str] = frozenset()
-    """The jobs whose products were being read when the horizon passed them, and still were when it last moved."""
+    """The jobs whose products were being read when the horizon passed them, and have not expired since."""
 
     def merged(self, other: "Horizon") -> "Horizon":
-        """Return the later of each time. It spares no product."""
+        """Return what two sightings of one fleet's horizon show together: the later times, and what is still spared."""
         products_s, jobs_s = max(self.products_s, other.products_s), max(self.jobs_s, other.jobs_s)
-        return replace(self, products_s=products_s, jobs_s=jobs_s, spared=frozenset())
+        spared = frozenset.intersection(*(it.spared for it in (self, other) if it.products_s == products_s))
+        return replace(self, products_s=products_s, jobs_s=jobs_s, spared=spared)
 
     def covers_product(self, record: JobRecord) -> bool:
         return self.has_passed(record) and record.key not in self.spared

@@ -194,6 +194,10 @@ def test_a_reader_fails_with_the_reason_of_its_source(cancelled: Path, tmp_path:
     assert f"{Rule.FAILED}: job joined" in doctored(cancelled, tmp_path, where(failed, reason="bad luck"))
 
 
+def test_a_reader_that_fails_with_its_source_is_named(cancelled: Path, tmp_path: Path) -> None:
+    assert f"{Rule.FAILED}: job joined" in doctored(cancelled, tmp_path, without({"kind": "input_set_back"}))
+
+
 def test_a_reader_does_not_wait_for_a_source_that_has_ended(cancelled: Path, tmp_path: Path) -> None:
     def waiting(line: Line) -> list[Line]:
         if (line.get("event"), line.get("job")) == ("failed", "joined"):

@@ -86,7 +86,9 @@ def test_a_reader_fails_with_the_reason_of_a_source_that_has_no_product(tmp_path
     assert stage.ask(stage.leader(), "cancel", "west").code == 200
     stage.run(60)
     assert {stage.record(key).reason for key in ("joined", "second")} == {"its input 'west' was cancelled"}
-    assert not stage.record("east").ended and not stage.all("failure")
+    assert not stage.record("east").ended
+    named = [(it["kind"], it["jobs"], it["by"], list(it["about"])) for it in stage.all("failure")]
+    assert named == [("input_set_back", ["joined"], "west", []), ("input_set_back", ["second"], "joined", [])]
     again = stage.ask(stage.leader(), "submit", "again", reader("west", key="again"))
     assert (again.code, again.is_refusal) == (409, True) and "ended as cancelled" in again.reason
 

@@ -130,7 +130,7 @@ def watching_sources(base: type[Trial]) -> type[Trial]:
                 sources = [source for key in keys for source in self.sources.get(key, ())]
                 if not any(upset.get(source, math.inf) <= event["t"] for source in sources):
                     own.append(event)
-                if event["event"] in ("failure", "failed") or event.get("cause") == "outage":
+                if event["event"] in ("failure", "failed"):
                     upset = dict.fromkeys(keys, event["t"]) | upset
             return own
 

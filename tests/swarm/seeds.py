@@ -26,6 +26,7 @@ from overfly.simulation.noise import Noise
 from overfly.simulation.run import infrequent_gc
 from overfly.simulation.timeline import NOMINAL_SPEED
 from overfly.workloads.workload import MAX_TAIL_S, Submission, run_limit_s
+from tests.swarm.announcing import announcing
 from tests.swarm.denying import denying
 from tests.swarm.exchanges import exchange_trial
 from tests.swarm.fleets import (
@@ -117,6 +118,8 @@ FIRST_READING = 10_000_000_000_000_000
 """Likewise, with jobs that read other jobs' products, if the fleet has `[ground]`."""
 FIRST_POOLING = 100_000_000_000_000_000
 """Likewise, with a crowd of orders that share tiles, if the fleet can merge them."""
+FIRST_ANNOUNCING = 1_000_000_000_000_000_000
+"""Likewise, with outages that are announced and do not happen."""
 LOW_SPEEDS = (30, 10, 30, 10, 30, 10, 3, 1)
 """Seeds take these in turn. The lowest are rare, since a seed's cost is that of its heartbeats."""
 BRIEF_DURATIONS_WALL_S = (0.3, 0.9, 1.2, 2.5, 6, 25)
@@ -145,6 +148,9 @@ def play(seed: int, folder: Path | None = None, new_trial: type[Trial] = Trial) 
     if folder is None:
         with tempfile.TemporaryDirectory() as scratch:
             return play(seed, Path(scratch), new_trial)
+    if seed >= FIRST_ANNOUNCING:
+        result = play(seed - FIRST_ANNOUNCING, folder, announcing(seed, new_trial))
+        return result._replace(seed=seed, setting=f"{result.setting}, announced outages")
     if seed >= FIRST_POOLING:
         result = play(seed - FIRST_POOLING, folder, pooling(seed, new_trial))
         return result._replace(seed=seed, setting=f"{result.setting}, shared tiles")

@@ -138,6 +138,8 @@ class Trial:
         self.events: list[Event] = []
         self.other_faults_s: list[float] = []
         """When faults struck that a record has no line for."""
+        self.announced_s: list[float] = []
+        """When outages were announced. Those are no faults, but jobs may get new plans for them."""
         self.store_outages: list[tuple[float, float]] = []
         """From when until when the object store is down."""
         self.listeners: list[Callable[[Event], None]] = [raise_internal_error]
@@ -258,12 +260,14 @@ class Trial:
         begun_s = [fault.at for fault in self.faults] + [0.0] * (self.world.variation != EXACT)
         begun_s += [event["t"] for event in self.events if event["event"] == "disturbance"]
         begun_s += self.other_faults_s
-        if causes_s := begun_s + [shift.at_s for shift in self._shifts] + denied_s:
+        if causes_s := begun_s + [shift.at_s for shift in self._shifts] + denied_s + self.announced_s:
             problems += [f"repairs: {excess}" for excess in excess_repairs(self.events, causes_s)]
         if not begun_s:
             failures = (e for e in self.own_events() if e["event"] in ("failure", "replanned", "failed"))
             # A shard that a trial has made slow must say so. That may still set no job back.
             failures = (event for event in failures if not event.get("in_shard"))
+            announced_s = min(self.announced_s, default=math.inf)
+            failures = (it for it in failures if it.get("cause") != "outage" or it["t"] < announced_s)
             failures = without_denials(list(failures), denied_s[0]) if denied_s else failures
             failures = without_new_orbits(list(failures), self._shifts) if self._shifts else failures
             problems += [

@@ -49,7 +49,7 @@ def _check_desk_job(audit: Audit, log: JobLog) -> None:
             audit.flag(Rule.ANSWER, f"{name}: {call} got {call.code}, which the API does not allow")
     if sum(call.code == 201 for call in log.submits) > 1:
         audit.flag(Rule.ANSWER, f"{name}: got 201, but the key was already admitted")
-    is_overdue = log.due_s + _GIVEN_UP_S + audit.tolerance.act_s < audit.record.end_s
+    is_overdue = audit.wanted_until_s(log) + _GIVEN_UP_S + audit.tolerance.act_s < audit.record.end_s
     if (
         (log.admission or log.all(Booked))
         and not log.ending

@@ -130,6 +130,23 @@ class Audit:
                 self._products_mb[key, most] = sizes_mb[job.product]
         return self._products_mb[key, most]
 
+    def wanted_until_s(self, log: JobLog) -> float:
+        """Return the latest deadline of a job, of those that read its product, and so on."""
+        found, left = {log.key: log.due_s}, [log.key]
+        while left:
+            readers = [it for it in self._readers[left.pop()] if it.key not in found]
+            found |= {it.key: it.due_s for it in readers}
+            left += (it.key for it in readers)
+        return max(found.values())
+
+    @cached_property
+    def _readers(self) -> defaultdict[str, list[JobLog]]:
+        readers = defaultdict[str, list[JobLog]](list)
+        for log in list(self.job_logs.values()):
+            for source in self.sources_of(log):
+                readers[source.key].append(log)
+        return readers
+
     def sources_of(self, log: JobLog) -> list[JobLog]:
         """Return the jobs whose products one reads, as far as they were admitted before it."""
         if not (log.job and log.job.product_steps and log.all(Booked)):

@@ -71,6 +71,10 @@ def _check_first_setback(audit: Audit, log: JobLog) -> None:
 def _claims_a_setback(audit: Audit, log: JobLog, failure: Failure) -> bool:
     if failure.kind == "admission_in_doubt":
         return not named_faults(audit, failure)  # A try that a faulty site has lost leaves no trace there.
+    if failure.kind == _PASSED_ON and failed_with_source(audit, log):
+        lost = (it for it in audit.sources_of(log) if it.key == failure.by and it.ending != "delivered")
+        if any(source.ended_s <= failure.t + audit.tolerance.act_s for source in lost):
+            return False  # It tells of the source's end.
     if failure.t <= log.ended_s:
         return True
     # A fault can strike a job's product, or its pieces at a satellite that has yet to hear of its end.
@@ -87,7 +91,7 @@ def _is_excused(audit: Audit, log: JobLog) -> bool:
     return (
         explained(audit, log)
         or is_excused_by_cloud(audit, log)
-        or failed_with_source(audit, log)
+        or (failed_with_source(audit, log) and any(it.kind == _PASSED_ON for it in audit.setbacks[log.key]))
         or any(_is_excused_by_source(audit, log, source) for source in audit.sources_of(log))
         or (plug_in_failed(audit, log, log.ended_s) if log.ending == "failed" else overran(audit, log))
     )

@@ -57,6 +57,8 @@ class Search:
     def plan(self, problem: Problem, residual: ResidualPlan | None, tiers: int = NEVER) -> Plan | Refusal:
         """Plan the whole job, or what `residual` leaves of it, in at most so many `tiers`."""
         request, graph = problem.request, problem.graph
+        if not problem.is_repair and any(source.lacks_plan for source in request.sources.values()):
+            return Refusal(Obstacle.UNPLANNED_SOURCE, retry_after_s=problem.policy.repair.retry_s)
         work = with_takings(problem, residual.work() if residual else Work(graph, graph.position.keys()))
         if work is None:
             return Refusal(Obstacle.SITES)

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from overfly.ground.estimation.holders import Holders
 from overfly.model.jobs.plan import Output, Task
-from overfly.model.jobs.sources import Source
+from overfly.model.jobs.sources import NO_NEED, Need, Source
 from overfly.model.messaging.messages import Detour, DetourKey, Holding, Report, Run, StepError, Telemetry
 from overfly.model.operations.incident import Failure
 from overfly.model.overruns import LAG_LASTS_S
@@ -88,6 +88,8 @@ class JobTelemetry:
     """When a node that reported on the job last said that it lags."""
     sources: dict[str, Source] = field(default_factory=dict)
     """The sequencer's latest word of the job that each `product` step stands for."""
+    need: Need = NO_NEED
+    """The sequencer's latest word of when the job's readers need its product."""
     due_s: float = math.inf
     """The job's deadline. A piece that is overdue is not taken for slow beyond that."""
 

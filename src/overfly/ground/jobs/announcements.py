@@ -18,10 +18,7 @@ from overfly.ground.repeats import end_event
 from overfly.model.events.jobs import Booked
 from overfly.model.jobs.job import JobRecord
 from overfly.model.jobs.plan import Plan
-from overfly.model.messaging.messages import (
-    EXPIRY_S,
-    EndJobs,
-)
+from overfly.model.messaging.messages import EndJobs
 
 
 class Announcements:
@@ -63,7 +60,7 @@ class Announcements:
             node: (*senders, way.station, *(hop.to for hop in way.route))
             for node, way in plan.command_routes.items()
         } | {task.node: (live.planned_by,) for task in plan.tasks if fleet.is_station(task.node)}
-        self._commands.issue(live, record.due_s + EXPIRY_S, use_reserved_routes=not is_inherited)
+        self._commands.issue(live, live.expires_s(record, fleet), use_reserved_routes=not is_inherited)
 
     def end(self, record: JobRecord, live: LiveJob) -> float:
         """Log the job's end, and tell every node that may hold its data. Return when the last satellite will know."""

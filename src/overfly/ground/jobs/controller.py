@@ -190,6 +190,11 @@ class JobController:
         return self._setbacks.latest is not None
 
     @property
+    def lacks_plan(self) -> bool:
+        """Whether the saved plan is known not to deliver, or rests on a source's that is."""
+        return self._replanner.is_broken or any(it.lacks_plan for it in self.telemetry.sources.values())
+
+    @property
     def may_move(self) -> bool:
         """Whether the job may take part in an exchange now: it is idle, needs no review, and has repairs to spare."""
         is_quiet = self.state is State.FOLLOWING and not self._reviews.is_pending
@@ -371,9 +376,8 @@ class JobController:
         self._setbacks.review_suspects(self.live)
         self._supplies.review(self.live)
         product = self._collection.delivery() if self._may_deliver else None
-        if product and (
-            self._is_cancelled or not self._collection.awaits_a_site(product, plan, self.record.due_s)
-        ):
+        by_s = min(self.record.due_s, self.telemetry.need.first_s)
+        if product and (self._is_cancelled or not self._collection.awaits_a_site(product, plan, by_s)):
             sites = self._collection.sites_to_name(product.sites)
             self._end(
                 replace(self.record, status="delivered", delivery=replace(product, sites=sites)),
@@ -391,7 +395,7 @@ class JobController:
             self._fail(failures.reason(failures.StepFailed(error)))
         else:
             self._collection.leave_off()
-            if state.now_s > self.record.due_s + state.fleet.policy.repair.grace_s:
+            if state.now_s > self._landings.over_s(self.record):
                 return self._decide(self._replanner.review_overdue(self.record, self.live))
             is_due = state.now_s >= self._reviews.next_s(plan)
             self._decide(self._replanner.review(self.record, self.live) if is_due else None)
@@ -484,6 +488,7 @@ class JobController:
         if state is State.SAVING_STORAGE:
             return self._follow()
         cause, self._errors = self.live.revisions[-1].cause, 0
+        self._replanner.is_broken = False
         self._actions.append(
             act.Log(Replanned(self.record.key, self._replanner.blamed, plan.revision, cause))
         )
@@ -529,7 +534,7 @@ class JobController:
         elif self._collection.phase is not Phase.AWAY:
             self._enter(State.COLLECTING, act.SetTimer(self._collection.resend_s, self._timer))
         else:
-            give_up_s = self.record.due_s + state.fleet.policy.repair.grace_s + 1
+            give_up_s = self._landings.over_s(self.record) + 1
             give_up_s = give_up_s if state.now_s < give_up_s else self._sure_s()
             due_s = min(self._reviews.next_s(self.live.plan), give_up_s, self._commands.next_due_s())
             due_s = min(due_s, self._setbacks.suspects.due_s)

@@ -70,6 +70,10 @@ class Unconfirmed(Struct):
     """The job's end has not been written, since the sites did not bear it out. Their answers have come as news."""
 
 
+class NeedLapsed(Struct, frozen=True):
+    """The reader with the latest deadline has ended, so the job may have to be given up sooner."""
+
+
 News = (
     Reported
     | StationReport
@@ -79,6 +83,7 @@ News = (
     | OrbitsChanged
     | CancelRequested
     | SourcesChanged
+    | NeedLapsed
 )
 """The events that come from outside, and so at any time."""
 

@@ -1,5 +1,6 @@
 """Tells until when a job's product may be on the ground unheard of. A job that fails is never delivered.
 
+The deadline here is the latest of the job's own and its readers'.
 A station that is silent cannot be told from one that is gone for good, and every job must end. So each wait has a
 bound. A station that comes back after that keeps the product for an operator.
 
@@ -38,6 +39,10 @@ class Landings:
         """Note that the stations have the whole product just now."""
         self._on_ground_s = self._state.now_s
 
+    def over_s(self, record: JobRecord) -> float:
+        """Return when the job's grace ends."""
+        return self._telemetry.need.wanted_until_s(record) + self._policy.grace_s
+
     def sure_s(self, record: JobRecord, live: LiveJob) -> float:
         """Return from when a product that no station reports is taken not to be on the ground."""
         state, policy = self._state, self._policy
@@ -50,13 +55,13 @@ class Landings:
         return max(
             min(state.informed_s, self._latest_s(record, policy.absent_station_s)),
             min(seen_s, self.last_s(record)),
-            record.due_s + policy.grace_s if self._awaited else -math.inf,
+            self.over_s(record) if self._awaited else -math.inf,
         )
 
     def last_s(self, record: JobRecord) -> float:
         """Return when the job is given up even if stations report its product."""
         policy = self._policy
-        collected_s = record.due_s + policy.grace_s + self._state.wall(policy.listen_wall_s)
+        collected_s = self.over_s(record) + self._state.wall(policy.listen_wall_s)
         return max(collected_s, self._latest_s(record, policy.grace_s))
 
     def keepers(self) -> list[str]:
@@ -69,7 +74,7 @@ class Landings:
         That is `wait_s` after ground control was back, and at least enough to listen.
         """
         state, policy = self._state, self._policy
-        over_s, listen_s = record.due_s + policy.grace_s, state.wall(policy.listen_wall_s)
+        over_s, listen_s = self.over_s(record), state.wall(policy.listen_wall_s)
         late_s = {at_s for at_s in (*state.term.hearings_s, state.hearing_s) if at_s + listen_s > over_s}
         if not 0 < len(late_s) <= policy.max_hearings:
             return over_s

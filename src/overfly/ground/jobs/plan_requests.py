@@ -72,7 +72,8 @@ class PlanRequests:
         contacts = self._state.detector.broken_contacts(from_s)
         broken = frozenset(c for c in contacts if avoid.isdisjoint((c.witness, c.peer)))
         is_retake = asked.cause == "cloudy" or asked.terms.settle
-        due_s = min(record.due_s + self._policy.grace_s, asked.terms.by_s if is_retake else math.inf)
+        last_s = self._telemetry.need.wanted_until_s(record) + self._policy.grace_s
+        due_s = min(last_s, asked.terms.by_s if is_retake else math.inf)
         request = PlanRequest(
             live.job,
             from_s,
@@ -106,7 +107,8 @@ class PlanRequests:
         """
         repairs = sum(revision.cause in REPAIRS for revision in live.revisions)
         slack_s = self._policy.slack_s * 2.0 ** min(repairs - 1, _MAX_SLACK_DOUBLINGS) if repairs else 0
-        spare_s = record.due_s - live.unseen_s - max(live.plan.delivery_s, self._state.now_s)
+        by_s = self._telemetry.need.needed_by_s(record, live.unseen_s)
+        spare_s = by_s - max(live.plan.delivery_s, self._state.now_s)
         return slack_s if spare_s < 0 else min(slack_s, spare_s / 2)
 
     def move_request(self, record: JobRecord, live: LiveJob, from_s: float) -> PlanRequest | None:

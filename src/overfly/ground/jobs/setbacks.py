@@ -88,7 +88,9 @@ class Setbacks:
 
     def pass_on(self, source: Source) -> None:
         """Log that the job waits for a source that has been set back."""
-        self._actions.append(LogFailure(InputSetBack(source.blamed, [self._key], source.key)))
+        self._actions.append(
+            LogFailure(InputSetBack(source.blamed or source.moved_for, [self._key], source.key))
+        )
         self.latest = (
             f"input_set_back by {source.key!r}, logged by {self._state.site} at {self._state.now_s:.0f} s"
         )

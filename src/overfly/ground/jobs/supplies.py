@@ -2,6 +2,8 @@
 
 A fault that sets such a source back is a cause for its reader too. So the reader is named in a failure whenever the
 source is, and whenever the source will miss the time or the site at which the reader's plan takes its product.
+So it is if the source ends without a product. A source that has only been moved for an announced outage is no setback,
+as long as the reader gets a new plan that is on time.
 """
 
 from collections.abc import Iterable, Iterator
@@ -21,6 +23,8 @@ class Supplies:
     ) -> None:
         self._state, self._telemetry, self._setbacks, self._reviews = state, telemetry, setbacks, reviews
         self._logged: set[tuple[str, tuple[str, ...]]] = set()
+        self._harmful: set[Source] = set()
+        """The moves after which the job has found no plan that is on time."""
 
     @property
     def no_product(self) -> str | None:
@@ -41,17 +45,34 @@ class Supplies:
         for task, source in self._takings(live):
             awaits = source.no_product is None and self._telemetry.awaits_source(task, now_s)
             is_late = awaits or (source.is_delivered and source.ready_s > task.start_s)
-            is_set_back = is_late or source.set_back_s > admitted_s or (source.no_product and source.blamed)
+            is_late &= not self.is_only_moved(source)
+            is_set_back = is_late or source.set_back_s > admitted_s or source.no_product
             if is_set_back and (entry := (source.key, source.blamed)) not in self._logged:
                 self._logged.add(entry)
                 self._setbacks.pass_on(source)
-            if awaits:
+            if awaits and not self.waits_for_plan(live):
                 self._reviews.is_wanted = self._reviews.has_lost_for_good = True
+
+    def is_only_moved(self, source: Source) -> bool:
+        """Return whether the source keeps a plan that was made for an announced outage, and has done no harm."""
+        return bool(source.moved_for) and self._state.now_s <= source.ready_s and source not in self._harmful
+
+    def count_moves_as_setbacks(self, live: LiveJob) -> None:
+        self._harmful.update(self.late(live))
+        self.review(live)
 
     def late(self, live: LiveJob) -> list[Source]:
         """Return the sources for which the plan would wait in vain."""
         now_s = self._state.now_s
         return [source for task, source in self._takings(live) if self._telemetry.awaits_source(task, now_s)]
+
+    def waits_for_plan(self, live: LiveJob) -> bool:
+        """Return whether a source is late and has no plan, so that a new one for this job would only be a guess.
+
+        A job with captures of its own cannot wait, since those may need a repair.
+        """
+        has_captures = any(task.target for task in live.plan.tasks)
+        return not has_captures and any(source.lacks_plan for source in self.late(live))
 
     def held_up_by_store(self, live: LiveJob) -> list[str]:
         """Return the keys of the sources of which a site says that it waits for the object store."""

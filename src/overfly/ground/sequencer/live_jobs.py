@@ -39,7 +39,6 @@ from overfly.model.events.jobs import Admitted
 from overfly.model.future import Future
 from overfly.model.jobs.job import JobRecord
 from overfly.model.jobs.plan import Reservations
-from overfly.model.messaging.messages import EXPIRY_S
 from overfly.model.ports import SiteHost
 from overfly.model.shares import Share
 
@@ -271,7 +270,7 @@ class LiveJobs:
     async def _close(self, asked: said.Close) -> Verdict:
         key, job = asked.key, self._announced(asked)
         try:
-            await self._vacating.close(job.live, job.record.due_s + EXPIRY_S)
+            await self._vacating.close(job.live, job.live.expires_s(job.record, self._state.fleet))
         except (Deposed, Unavailable):
             raise
         except Exception as error:

@@ -7,12 +7,11 @@ remove a product, so a source's record is believed only if it was read after tha
 A source that is under way and held already costs a further reader neither a read nor a write. After that, each of its
 new plans, its setbacks and its end cost one small message for each reader.
 
-No exchange moves a source or a reader, since an exchange must make no job late.
+No exchange moves a source or a reader, since an exchange must make no job late. `needs.py` bounds all other moves.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass, field
-from typing import Protocol
 
 from msgspec.structs import replace
 
@@ -21,24 +20,20 @@ from overfly.ground.records.schema import HEAD, NEEDED, NEEDS, LiveJob, head_of,
 from overfly.ground.records.writer import FencedWriter
 from overfly.ground.sequencer.booking.committer import Committer
 from overfly.ground.sequencer.keeper import FleetKeeper
+from overfly.ground.sequencer.needs import Needs, Saved
 from overfly.ground.sequencer.sharding.shards import Shards
-from overfly.ground.stream.messages import WatchSources
+from overfly.ground.stream.messages import PlanStanding, WatchSources
 from overfly.model.calls.principal import Principal
-from overfly.model.errors import InputError
+from overfly.model.errors import InputError, Unavailable
 from overfly.model.jobs.history import JobHistory
 from overfly.model.jobs.job import PRODUCT, Job, JobRecord, Step
 from overfly.model.jobs.job_format import check_outline, check_outputs, kinds_of, rectified_tile
-from overfly.model.jobs.refusals import BadInput, Refusal
-from overfly.model.jobs.sources import Source, SourcesChanged
+from overfly.model.jobs.refusals import BadInput, Obstacle, Refusal
+from overfly.model.jobs.sources import NO_NEED, Need, NeedChanged, Source, SourcesChanged
 from overfly.model.ports import Entry, Reads, SiteHost, sleep
 from overfly.model.timeouts import BEAT_WALL_S, REST_WALL_S
 
 _FAILED_INPUT = "its input "
-
-
-class Saved(Protocol):
-    record: JobRecord
-    live: LiveJob
 
 
 @dataclass(slots=True)
@@ -65,7 +60,11 @@ class Sources:
         self._host, self._state, self._shards, self._registry = host, state, shards, registry
         self._writer, self._committer, self._saved = writer, committer, saved
         self._held: dict[str, _Held] = {}
+        self._lack_plans: set[str] = set()
+        """The jobs whose controllers say that their plans are broken."""
+        self.needs = Needs(state, self._under_way, self._tell_need)
         shards.hear(WatchSources, self._watch)
+        shards.hear(PlanStanding, self._note_standing)
 
     def is_tied(self, job: Job) -> bool:
         """Return whether a job reads another's product, or another reads its own."""
@@ -79,12 +78,17 @@ class Sources:
             return Refusal(BadInput("job: no quota counts the copies at further `sites`; remove that"))
         if not job.product_steps:
             return job
-        records = await self._records(_keys_of(job))
+        records = await self._records(job.source_keys)
+        # A source may end and be closed during any wait. Its entry is taken with its record, so that the two agree.
+        lives = {key: self._saved[key].live for key in records if key in self._saved}
         if refusal := await self._refusal(job, who, records):
             return refusal
+        if not all(record.ended or key in lives for key, record in records.items()):
+            return Refusal(Obstacle.UNPLANNED_SOURCE)
         try:
             steps = [
-                await self._resolved(it, records[it.job]) if it.op == PRODUCT else it for it in job.steps
+                await self._resolved(it, records[it.job], lives.get(it.job)) if it.op == PRODUCT else it
+                for it in job.steps
             ]
             job = replace(job, steps=tuple(steps))
             check_outputs(job, self._state.fleet)
@@ -97,7 +101,7 @@ class Sources:
 
         Unless the job is then saved, the caller must `let_go`.
         """
-        if not (keys := _keys_of(job)):
+        if not (keys := job.source_keys):
             return None
         self._add(job)
         held = {key: self._held[key] for key in keys}
@@ -105,6 +109,8 @@ class Sources:
             await self._writer.write_in_order(_keys_for(unwritten), ())
         # An exchange may have moved one just before.
         while not self._committer.unsaved.keys().isdisjoint(keys):
+            if not self._state.term.is_open:
+                raise Unavailable("this site leads no longer")
             await sleep(self._host, self._state.wall(REST_WALL_S))
         records = await self._records(keys)
         for key, record in records.items():
@@ -118,8 +124,9 @@ class Sources:
 
     def unneeded_after(self, job: Job) -> tuple[str, ...]:
         """Note that a job needs its sources no more. Return the keys that the next write in order must delete."""
+        self.needs.forget(job)
         unneeded = []
-        for key in (key for key in _keys_of(job) if key in self._held):
+        for key in (key for key in job.source_keys if key in self._held):
             self._held[key].readers.pop(job.key, None)
             if not self._held[key].readers:
                 del self._held[key]
@@ -128,15 +135,23 @@ class Sources:
         return tuple(unneeded)
 
     def _add(self, job: Job) -> None:
-        for key in _keys_of(job):
+        for key in job.source_keys:
             self._held.setdefault(key, _Held()).readers[job.key] = None
             self._committer.awaited.add(key)
+        self.needs.expect(job)
 
-    async def _records(self, keys: Iterable[str]) -> dict[str, JobRecord]:
-        """Return the records of those of these jobs that exist. Only one that has ended can have lost its product."""
-        ended = [key for key in keys if self._under_way(key) is None]
-        found = dict(zip(ended, await self._registry.records(ended), strict=True)) if ended else {}
-        return {key: it for key in keys if (it := found.get(key) or self._record(key))}
+    async def _records(
+        self, keys: Collection[str], at_hand: Callable[[str], object] | None = None
+    ) -> dict[str, JobRecord]:
+        """Return the records of those of these jobs that exist. Only one that has ended can have lost its product.
+
+        Those are read that are not `at_hand`, which by default means under way. Others may end during a read.
+        """
+        at_hand, read = at_hand or self._under_way, dict[str, JobRecord | None]()
+        while unread := [key for key in keys if key not in read and not at_hand(key)]:
+            read |= zip(unread, await self._registry.records(unread), strict=True)
+        ended = {key: it for key, it in read.items() if it and it.ended}
+        return {key: it for key in keys if (it := ended.get(key) or self._record(key) or read.get(key))}
 
     def _under_way(self, key: str) -> Saved | None:
         job = self._saved.get(key)
@@ -161,46 +176,57 @@ class Sources:
             return Refusal(BadInput(f"step {step.id!r}: {step.job!r} {wrong}"))
         return None
 
-    async def _resolved(self, step: Step, record: JobRecord) -> Step:
-        fleet, saved = self._state.fleet, self._saved.get(record.key)
-        job = saved.live.job if saved else None
+    async def _resolved(self, step: Step, record: JobRecord, live: LiveJob | None) -> Step:
+        fleet, job = self._state.fleet, live.job if live else None
         if job is None and (fleet.has_plug_ins or step.outline):
             history = await self._registry.history(record.key)
             job = history.job if isinstance(history, JobHistory) and history.job.steps else None
         if step.outline:
             _check_outline(step, job)
         kind = kinds_of(job, fleet)[job.product] if job and fleet.has_plug_ins else None
-        size_mb = (
-            record.delivery.size_mb if record.delivery else saved.live.plan.tasks[-1].size_mb if saved else 0
-        )
+        size_mb = record.delivery.size_mb if record.delivery else live.plan.tasks[-1].size_mb if live else 0
         return replace(step, size_mb=size_mb, era=record.era, yields=kind or step.yields)
 
     # While readers are under way
 
     async def of(self, job: Job) -> dict[str, Source]:
         """Return what a planner must know of a job's sources. Only those of a dry run are not known already."""
-        unknown = await self._records([key for key in _keys_of(job) if self._record(key) is None])
-        return {key: self._source(key, unknown.get(key)) for key in _keys_of(job)}
+        records = await self._records(job.source_keys, self._record)
+        return {key: self._source(key, records.get(key)) for key in job.source_keys}
 
     def changed(self, record: JobRecord) -> None:
         """Tell a job's readers that it has a new plan, or has ended."""
+        self.needs.follow(record.key)
+        if record.ended:
+            self._lack_plans.discard(record.key)
         if held := self._held.get(record.key):
             held.record = record if record.ended else None
             if job := self._saved.get(record.key):
-                held.blamed.update(job.live.revisions[-1].about)
-            for reader in list(held.readers):
-                self._tell(reader, [record.key])
+                held.blamed.update(_blamed(job.live))
+            self._tell_readers(record.key)
 
     def set_back(self, key: str, about: Iterable[str], at_s: float) -> None:
         if held := self._held.get(key):
             held.blamed.update(about)
             held.set_back_s = at_s
-            for reader in list(held.readers):
-                self._tell(reader, [key])
+            self._tell_readers(key)
+
+    def _note_standing(self, word: PlanStanding) -> None:
+        if self._under_way(word.key):
+            (self._lack_plans.add if word.lacks_plan else self._lack_plans.discard)(word.key)
+            self._tell_readers(word.key)
+
+    def _tell_need(self, word: NeedChanged) -> None:
+        if (owner := self._shards.of(word.key)).has_inherited:  # Otherwise it will hear at the `hand_over`.
+            owner.send(word)
+
+    def _tell_readers(self, key: str) -> None:
+        for reader in list(self._held[key].readers) if key in self._held else ():
+            self._tell(reader, [key])
 
     def _watch(self, word: WatchSources) -> None:
         if reader := self._under_way(word.key):
-            self._tell(word.key, _keys_of(reader.live.job))
+            self._tell(word.key, reader.live.job.source_keys)
 
     def _tell(self, reader: str, keys: Iterable[str]) -> None:
         if self._under_way(reader) and (sources := tuple(self._source(k) for k in keys if k in self._held)):
@@ -208,14 +234,26 @@ class Sources:
 
     def _source(self, key: str, record: JobRecord | None = None) -> Source:
         state, held, saved = self._state, self._held.get(key, _Held()), self._saved.get(key)
-        blamed = held.blamed.union(*(revision.about for revision in saved.live.revisions) if saved else ())
+        blamed = held.blamed.union(_blamed(saved.live) if saved else ())
         source = Source(key, state.now_s, blamed=tuple(sorted(blamed)), set_back_s=held.set_back_s)
         if (record := record or self._record(key)) is None:
             return replace(source, no_product=f"{_FAILED_INPUT}{key!r} was lost with the job records")
         if record.ended_s is None:
             # The sites must confirm the product, and the records must have it, before it can be taken.
             ready_s = record.expected_s + state.wall(BEAT_WALL_S)
-            return replace(source, ready_s=ready_s, sites=saved.live.plan.sites if saved else ())
+            if saved is None:
+                return replace(source, ready_s=ready_s, lacks_plan=True)
+            latest, is_overdue = (
+                saved.live.revisions[-1],
+                state.now_s > ready_s + state.fleet.policy.stations.taking_s,
+            )
+            return replace(
+                source,
+                ready_s=ready_s,
+                sites=saved.live.plan.sites,
+                moved_for=latest.about if latest.cause == "outage" and held.set_back_s < latest.at_s else (),
+                lacks_plan=is_overdue or key in self._lack_plans,
+            )
         if record.delivery is None:
             return replace(source, no_product=_no_product(record))
         usual = state.membership.usual_sites(key, record.delivery.sites)
@@ -224,12 +262,19 @@ class Sources:
         surely = [site for site in (*sites, *further) if state.has_run_since(site, record.ended_s)]
         return replace(source, ready_s=record.ended_s, sites=tuple(surely or sites), is_delivered=True)
 
-    # A new term
+    # A new term, or a new shard
+
+    def hand_over(self, keys: Collection[str]) -> dict[str, Need]:
+        """Return when those of a shard's jobs are needed that others read. It will say anew which lack a plan."""
+        for key in sorted(self._lack_plans.intersection(keys)):
+            self._note_standing(PlanStanding(key, lacks_plan=False))
+        return {key: need for key in keys if (need := self.needs.of(key)) is not NO_NEED}
 
     async def recover(self, records: Reads, needs: Entry | None) -> None:
         """Hold the sources of the inherited jobs, and no others. `needs` is None if no job has ever had any."""
         for job in filter(None, map(self._under_way, self._saved)):
             self._add(job.live.job)
+            self.needs.follow(job.record.key)
         if needs is None and not self._held:
             return
         written = {entry.key async for entry in read_all(records, NEEDED, 1000)}
@@ -252,8 +297,8 @@ def _check_outline(step: Step, source: Job | None) -> None:
         raise InputError(f"step {step.id!r}: {error}") from None
 
 
-def _keys_of(job: Job) -> list[str]:
-    return list(dict.fromkeys(step.job for step in job.product_steps))
+def _blamed(live: LiveJob) -> set[str]:
+    return {node for revision in live.revisions if revision.cause != "outage" for node in revision.about}
 
 
 def _keys_for(sources: Iterable[str]) -> dict[str, bytes]:

@@ -24,7 +24,6 @@ from overfly.ground.sequencer.stores.vacating import Vacating
 from overfly.model.jobs.history import JobHistory
 from overfly.model.jobs.job import Job, JobRecord
 from overfly.model.jobs.plan import Reservations
-from overfly.model.messaging.messages import EXPIRY_S
 from overfly.model.ports import Host, sleep
 
 
@@ -63,7 +62,7 @@ class Unfollowed:
     async def _vacate(self, record: JobRecord, live: LiveJob) -> bool:
         """Close the job as any other, and return False if that meets the bug too."""
         try:
-            await self._vacating.close(live, record.due_s + EXPIRY_S)
+            await self._vacating.close(live, live.expires_s(record, self._state.fleet))
         except Deposed:
             raise
         except Exception:

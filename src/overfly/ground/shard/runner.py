@@ -30,7 +30,7 @@ from overfly.ground.uplink import CommandRouter
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.jobs.job import JobRecord
-from overfly.model.jobs.sources import SourcesChanged
+from overfly.model.jobs.sources import NO_NEED, NeedChanged, SourcesChanged
 from overfly.model.messaging.messages import Report, Telemetry
 from overfly.model.ports import ShardHost
 
@@ -50,6 +50,8 @@ class JobRunner:
         self._cancelled_by: dict[str, str] = {}
         self._repairs: dict[str, act.RequestPlan] = {}
         """What each job that waits for the planners has asked for."""
+        self._lack_plans: set[str] = set()
+        """The jobs of which the sequencer has been told that."""
         self._put_off: list[Callable[[], None]] | None = []
         """The events that have come while there was no sequencer. It is None while there is one."""
         self._to_catch_up = InTurns[Callable[[], None]](host, lambda handle: handle())
@@ -63,6 +65,7 @@ class JobRunner:
         handlers.hear(said.Move, self._move)
         handlers.hear(RoomTaken, lambda word: self._tell((word.key, word)))
         handlers.hear(SourcesChanged, lambda word: self._tell((word.key, word)))
+        handlers.hear(NeedChanged, self._need_changed)
         handlers.hear(said.LetGo, lambda word: self._let_go(word.keys))
         handlers.serve(said.AskRepair, self._plan_request)
 
@@ -87,11 +90,16 @@ class JobRunner:
             self._dependents.forget(key)
             self._cancelled_by.pop(key, None)
             self._repairs.pop(key, None)
+            self._lack_plans.discard(key)
             del self.controllers[key], self._endings[key]
 
     def _begin(self, word: said.Begin) -> None:
         self.drop(word.gone)
         self._deeds.mark = word.mark
+        self._lack_plans.clear()
+        for key, controller in self.controllers.items():
+            self._need_changed(NeedChanged(key, word.needs.get(key, NO_NEED)))
+            self._state_standing(controller)
         inherited = dict.fromkeys(key for key, job in self.controllers.items() if job.state is State.NEW)
         for outage in self._state.outages:  # Its announcement may have been lost with a sequencer.
             resumed = (key for key in self._dependents.jobs(outage.node) if key not in inherited)
@@ -137,6 +145,18 @@ class JobRunner:
         if controller.live.job.product_steps and not controller.record.ended:
             self.link.send(said.WatchSources(controller.record.key))
 
+    def _need_changed(self, word: NeedChanged) -> None:
+        """This is never put off, so that an inherited job knows its need before it may give itself up."""
+        if controller := self.controllers.get(word.key):
+            old, controller.telemetry.need = controller.telemetry.need, word.need
+            if word.need.last_s < old.last_s:
+                self.tell_in_turns([word.key], events.NeedLapsed())
+
+    def _state_standing(self, controller: JobController) -> None:
+        if controller.lacks_plan != ((key := controller.record.key) in self._lack_plans):
+            self._lack_plans ^= {key}
+            self.link.send(said.PlanStanding(key, controller.lacks_plan))
+
     def under_way(self, key: str) -> JobController | None:
         controller = self.controllers.get(key)
         return controller if controller and not controller.record.ended else None
@@ -179,7 +199,9 @@ class JobRunner:
         elif (waiting := self._movable.held.get(key)) is not None:
             waiting.append(event)
         else:
-            self._perform_all(controller, self._actions_for(controller, event))
+            actions = self._actions_for(controller, event)
+            self._state_standing(controller)
+            self._perform_all(controller, actions)
 
     def _actions_for(self, controller: JobController, event: events.Event) -> list[act.Action]:
         try:
@@ -245,9 +267,8 @@ class JobRunner:
         # The looks that a job may settle for stay where they are, and would only stay longer without a plan.
         keeps_looks = controller.live.job.if_cloudy == "deliver_best" and bool(controller.telemetry.cloudy)
         self._repairs[key := controller.record.key] = asked
-        return self.link.ask(
-            said.PlanRepair(key, asked.terms.by_s, asked.is_trial, controller.is_set_back or keeps_looks)
-        )
+        may_overbook, need = controller.is_set_back or keeps_looks, controller.telemetry.need
+        return self.link.ask(said.PlanRepair(key, asked.terms.by_s, asked.is_trial, may_overbook, need))
 
     async def _plan_request(self, asked: said.AskRepair) -> said.Requests:
         return said.Requests(

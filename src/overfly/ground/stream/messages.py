@@ -20,7 +20,7 @@ from overfly.model.codec import Extensible, Message
 from overfly.model.jobs.history import JobHistory
 from overfly.model.jobs.job import JobRecord
 from overfly.model.jobs.plan import Plan, PlanRequest, Progress
-from overfly.model.jobs.sources import SourcesChanged
+from overfly.model.jobs.sources import NO_NEED, Need, NeedChanged, SourcesChanged
 from overfly.model.operations.incident import Failure
 
 # Results
@@ -62,6 +62,8 @@ class PlanRepair(Request[Outcome], frozen=True):
     by_s: float
     is_trial: bool
     may_overbook: bool
+    need: Need = NO_NEED
+    """What the job knew of its readers when it chose `by_s`."""
 
 
 class WithdrawRepair(Message, frozen=True):
@@ -193,6 +195,13 @@ class WatchSources(Message, frozen=True):
     key: str
 
 
+class PlanStanding(Message, frozen=True):
+    """Says that a job's plan has turned out broken, or that the job has a sound one again."""
+
+    key: str
+    lacks_plan: bool
+
+
 class Unfollow(Message, frozen=True):
     """Says that a bug keeps a job from having a controller, so the sequencer must see to its end."""
 
@@ -222,6 +231,8 @@ class Begin(Message, frozen=True):
     """As in `Done`."""
     gone: tuple[str, ...] = ()
     """The jobs in the shard's account that the records do not have."""
+    needs: dict[str, Need] = {}
+    """When those of its jobs are needed that others read."""
 
 
 class Changes(Message, frozen=True):
@@ -311,6 +322,7 @@ ToSequencer = (
     | Returned
     | TelemetryBatch
     | WatchSources
+    | PlanStanding
 )
 ToShard = (
     Asked
@@ -327,6 +339,7 @@ ToShard = (
     | OutageAnnounced
     | RoomTaken
     | SourcesChanged
+    | NeedChanged
     | Move
     | LetGo
 )

@@ -87,7 +87,9 @@ class RoomTaken(Failure):
 
 
 class InputSetBack(Failure):
-    """The job reads the product of the job `by`, which has been set back or will be later than was planned."""
+    """The job reads the product of the job `by`, which has been set back, will be later than was planned, or has
+    ended without a product.
+    """
 
     level = None
     by: str

@@ -123,6 +123,11 @@ class Job(Extensible, frozen=True, dict=True):
         """The steps that stand for other jobs' products: see `sources.py`."""
         return tuple(step for step in self.steps if step.op == PRODUCT)
 
+    @cached_property
+    def source_keys(self) -> tuple[str, ...]:
+        """The keys of the jobs whose products it reads."""
+        return tuple(dict.fromkeys(step.job for step in self.product_steps))
+
     @property
     def product(self) -> str:
         """The id of the step whose output is downlinked as the job's product."""

@@ -65,11 +65,16 @@ class Repairs:
             outcome.resolve(Outcome())
 
     async def _plan(self, asked: said.PlanRepair, is_awaited: Callable[[], bool]) -> Outcome:
-        owner = self._shards.of(asked.key)
+        owner, needs = self._shards.of(asked.key), self._jobs.sources.needs
+
+        def is_wanted() -> bool:
+            return (
+                owner.is_open and is_awaited() and not needs.has_overtaken(asked.key, asked.need, asked.by_s)
+            )
 
         async def request(from_s: float) -> PlanRequest:
-            if not is_awaited():
-                raise Unavailable("the request has been withdrawn")
+            if not is_wanted():
+                raise Unavailable("the request has been withdrawn, or is out of date")
             reply = await owner.ask(said.AskRepair(asked.key, from_s))
             return replace(reply.requests[0], sources=await self._jobs.sources.of(job))
 
@@ -82,7 +87,7 @@ class Repairs:
             slack_s=0 if asked.is_trial else self._slack_s(asked),
             may_overbook=asked.may_overbook,
             propose=None if asked.is_trial else self._exchanges.proposer_for(job),
-            is_wanted=lambda: owner.is_open and is_awaited(),
+            is_wanted=is_wanted,
         )
         return Outcome(found.plan) if isinstance(found, PlanChange) else Outcome(refusal=found)
 
@@ -92,7 +97,8 @@ class Repairs:
         There is no hurry for one that is late already, or that only seeks a sooner plan.
         """
         job = self._jobs.saved[asked.key]
-        slack_s = job.record.due_s - job.live.unseen_s - max(job.live.plan.delivery_s, self._state.now_s)
+        by_s = asked.need.needed_by_s(job.record, job.live.unseen_s)
+        slack_s = by_s - max(job.live.plan.delivery_s, self._state.now_s)
         return math.inf if slack_s < 0 or asked.by_s < job.live.plan.delivery_s else slack_s
 
     async def _extend_storage(self, asked: said.ExtendStorage) -> Outcome:

@@ -160,7 +160,6 @@ class Succession:
             self._host.log(event(*owner.for_log(), len(jobs)))
         elif account:
             self._host.log(ShardResumed(*owner.for_log(), len(jobs), kept=len(jobs) - len(inherited)))
-        owner.process.send(
-            said.Begin(self._host.witness.sealed, tuple(key for key in followed if key not in jobs))
-        )
+        gone = tuple(key for key in followed if key not in jobs)
+        owner.process.send(said.Begin(self._host.witness.sealed, gone, self._jobs.sources.hand_over(jobs)))
         owner.open()

@@ -1,0 +1,12 @@
+"""The swarm, while outages are announced beside jobs that read products or share tiles."""
+
+import pytest
+
+from tests.swarm.seeds import FIRST_ANNOUNCING, FIRST_POOLING, FIRST_READING, GROUND_SEEDS, play
+
+
+@pytest.mark.parametrize("added", [FIRST_READING, FIRST_POOLING])
+def test_announced_outages_break_no_promise_to_a_reader(added: int) -> None:
+    results = [play(FIRST_ANNOUNCING + added + seed) for seed in GROUND_SEEDS[:7]]
+    assert {result.seed: result.problems[:3] for result in results if result.problems} == {}
+    assert sum(result.figures["moved_for_outages"] for result in results) > 0

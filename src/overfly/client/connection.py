@@ -240,7 +240,7 @@ class Connection:
         confirms = None if method == "GET" else confirms or Confirming()
         pause_s = _FIRST_PAUSE_S
         while True:
-            troubles: list[_Trouble] = []
+            troubles, without_page = list[_Trouble](), list[httpx.URL]()
             for _ in self._urls:
                 try_s = min(self._timeout_s, max(until_s - time.monotonic(), _LAST_TRY_S))
                 timeout = httpx.Timeout(try_s, read=read_s or try_s)
@@ -260,7 +260,9 @@ class Connection:
                     troubles.append(_Trouble(f"{self._urls[0]}: {str(error) or type(error).__name__}", error))
                 else:
                     code = response.status_code
-                    if code < 500 and code not in _PASSING and not _is_question(response):
+                    if _lacks_page(response):  # That site may run another release than the others.
+                        without_page.append(response.url)
+                    elif code < 500 and code not in _PASSING and not _is_question(response):
                         return _checked(response)
                     complaint = _complaint(response)
                     troubles.append(_Trouble(f"{self._urls[0]}: {complaint.reason}", None))
@@ -271,6 +273,8 @@ class Connection:
                         self._move_on()
                         break  # All sites share the leader's queue.
                 self._move_on()
+            if without_page and len(without_page) == sum(it.error is None for it in troubles):
+                raise InputError(f"{without_page[0]}: {NO_SUCH_PAGE}; copy the URL from endpoints.json")
             if (now_s := time.monotonic()) + pause_s > give_up_s or now_s >= until_s:
                 _give_up(troubles)
             time.sleep(min(pause_s, until_s - now_s))
@@ -352,6 +356,10 @@ def _retry_after_s(response: httpx.Response) -> int | None:
     return int(wait) if wait.isdecimal() else None
 
 
+def _lacks_page(response: httpx.Response) -> bool:
+    return response.status_code == 404 and _complaint(response).reason in (NO_SUCH_PAGE, _in_words(response))
+
+
 def _checked(response: httpx.Response) -> httpx.Response:
     if response.is_success or response.status_code == 416:
         return response
@@ -366,8 +374,6 @@ def _checked(response: httpx.Response) -> httpx.Response:
             raise InputError("the token was not accepted; use the one in this fleet's endpoints.json")
         case 403:
             raise Forbidden(complaint.reason)
-        case 404 if complaint.reason in (NO_SUCH_PAGE, _in_words(response)):
-            raise InputError(f"{response.url}: {NO_SUCH_PAGE}; copy the URL from endpoints.json")
         case 404 if _JOB.search(response.url.raw_path):
             raise NoSuchJob(complaint.reason)
         case 404:

@@ -6,10 +6,12 @@ from collections.abc import AsyncIterator
 
 import pytest
 from starlette.exceptions import HTTPException
+from starlette.types import Message
 
 from overfly.api.jobs import changes
 from overfly.api.jobs.changes import _Batch, _Feed
 from overfly.api.jobs.cursors import Cursors
+from overfly.api.replies import BreakableStream
 from overfly.ground.network.calls import UNSURE
 from overfly.model.calls.listing import Change, Changes
 from overfly.model.calls.principal import FIRST_OPERATOR, Principal
@@ -70,6 +72,23 @@ def test_watchers_share_reads_see_only_their_own_and_miss_nothing(monkeypatch: p
         assert not any([b"data:" in frame async for frame in slow])
 
     asyncio.run(scenario())
+
+
+def test_a_stream_that_cannot_catch_up_breaks_off_unless_it_follows() -> None:
+    async def is_ended_properly(follows: bool) -> bool:
+        feed, start, sent = (
+            _Feed(service, Cursors(bytes(32))),
+            _Batch(0, 0, True, []),
+            asyncio.Queue[Message](),
+        )
+        await BreakableStream(feed.watch(start, FIRST_OPERATOR, None, follows=follows)).stream_response(
+            sent.put
+        )
+        return not [sent.get_nowait() for _ in range(sent.qsize())][-1]["more_body"]
+
+    service = Service()
+    service.is_sure = False
+    assert asyncio.run(is_ended_properly(follows=True)) and not asyncio.run(is_ended_properly(follows=False))
 
 
 def test_a_watcher_that_does_not_follow_catches_up_and_ends_with_the_latest_cursor() -> None:

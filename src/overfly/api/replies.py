@@ -1,7 +1,7 @@
 """Decodes a request's key and body, and turns the job service's answers into HTTP responses."""
 
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from itertools import accumulate
 from urllib.parse import quote, unquote_to_bytes
 
@@ -9,7 +9,8 @@ import msgspec
 from fastapi import Request, Response
 from starlette.exceptions import HTTPException
 from starlette.requests import ClientDisconnect
-from starlette.types import Message
+from starlette.responses import StreamingResponse
+from starlette.types import Message, Send
 
 from overfly.model.errors import InputError, NotFound, Outdated, Refused, Unavailable
 from overfly.model.inputs.decoding import UNDECODABLE
@@ -29,6 +30,14 @@ MARK = "overfly-mark"
 _DOTS = {"\x7f.": ".", "\x7f..": ".."}
 """Browsers tidy the path segments "." and ".." away, even if escaped. So they may follow a DEL, which no key has."""
 _NOT_STRUCTURE = bytes(set(range(256)) - set(b"[]{},"))
+
+
+class BreakableStream(StreamingResponse):
+    """A body that breaks off if it raises `Unavailable`. The server hangs up, so the client sees that it is short."""
+
+    async def stream_response(self, send: Send) -> None:
+        with suppress(Unavailable):
+            await super().stream_response(send)
 
 
 def too_large(most_bytes: int) -> str:

@@ -11,7 +11,7 @@
 - However many clients watch, the site reads and encodes each change once, and wakes only those who may see it. A
   watcher that falls behind makes its own reads until it has caught up, so nothing is queued for it.
 - A stream ends when the site cannot read the records, and in any case after a few minutes. `access.guard` ends it if
-  its token is revoked.
+  its token is revoked. One that is to end once it has caught up breaks off then, so that it cannot pass for whole.
 """
 
 import asyncio
@@ -30,10 +30,11 @@ from overfly.aio.bridge import awaited
 from overfly.aio.duties import start_duty
 from overfly.api.guards.access import OBSERVERS_TOO, holder_of
 from overfly.api.jobs.cursors import Cursors
-from overfly.api.replies import STREAM_HEADERS, refuse_other_parameters, respond
+from overfly.api.replies import STREAM_HEADERS, BreakableStream, refuse_other_parameters, respond
 from overfly.ground.service.jobs import JobService
 from overfly.model.calls.listing import Change, Changes
 from overfly.model.calls.principal import FIRST_OPERATOR, Principal
+from overfly.model.errors import Unavailable
 from overfly.model.jobs.job import Answer
 from overfly.model.timeouts import BEAT_WALL_S, HUNG_WALL_S, SILENT_WALL_S
 
@@ -106,6 +107,8 @@ class _Feed:
             if batch is None or batch.after > cursor:
                 async with self._catching_up:
                     batch = await self._read(cursor, who)
+        if not follows:
+            raise Unavailable("the stream has not caught up")
 
     async def _read(self, after: int | None, who: Principal) -> _Batch | None:
         changes = await awaited(self._service.changes(after, who))
@@ -165,7 +168,7 @@ def change_routes(service: JobService, cursors: Cursors) -> APIRouter:
         if isinstance(first, Answer):
             return respond(first)
         events = feed.watch(_Batch.of(revision, first), who, key, follows=follow)
-        return StreamingResponse(events, headers=STREAM_HEADERS, media_type="text/event-stream")
+        return BreakableStream(events, headers=STREAM_HEADERS, media_type="text/event-stream")
 
     @routes.get("/v1/changes/batch", dependencies=[OBSERVERS_TOO])
     async def batch(

@@ -8,10 +8,9 @@ import re
 from bisect import bisect_right
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 
-from fastapi.responses import StreamingResponse
 from starlette.exceptions import HTTPException
-from starlette.types import Send
 
+from overfly.api.replies import BreakableStream
 from overfly.model.errors import Unavailable
 from overfly.model.jobs.job import Delivery, Parts
 from overfly.model.jobs.job_format import product_type
@@ -28,15 +27,9 @@ WHEREABOUTS = "application/vnd.overfly.whereabouts"
 ReadPart = Callable[[int], Awaitable[bytes | memoryview | None]]
 
 
-class ProductStream(StreamingResponse):
+class ProductStream(BreakableStream):
     last_part = 0
     """The index of the last part that is to be sent."""
-
-    async def stream_response(self, send: Send) -> None:
-        try:
-            await super().stream_response(send)
-        except Unavailable:
-            return  # The server then hangs up, and the client sees that the body is short.
 
 
 async def send_product(read: ReadPart, delivery: Delivery, asked: Mapping[str, str]) -> ProductStream:

@@ -29,7 +29,7 @@ from overfly.api.jobs.cursors import Cursors
 from overfly.api.jobs.lists import list_routes
 from overfly.api.jobs.single import job_routes
 from overfly.api.jobs.statuses import with_statuses
-from overfly.api.operations.loss import ACCEPT_LOSS, witnessed
+from overfly.api.operations.loss import ACCEPT_LOSS, explaining_loss, naming_awaited, witnessed
 from overfly.api.products.items import product_routes
 from overfly.api.products.links import link_routes, with_links
 from overfly.api.public import public_pages
@@ -54,6 +54,8 @@ def make_front(
     *,
     run: str = "",
     other_fleets_ports: Container[int] = (),
+    awaited_sites: Callable[[], list[str]] = list,
+    why_lost: Callable[[], str | None] = lambda: None,
 ) -> ASGIApp:
     """Return the application that the API process serves. `site` relays a request to the application of `make_api`."""
     changes = witnessed(site, tell_witness) if tell_witness else site
@@ -61,7 +63,8 @@ def make_front(
     limited = Batches(with_confirmations(with_limits(paced)), paced, now)
     public = with_links(public_pages(site), with_limits(site), tokens)
     front = with_haste_curbed(guard(with_statuses(limited, records, archived), public, tokens, reject))
-    return with_sessions(with_returns(front), run, other_fleets_ports, tokens.hash_of)
+    front = with_sessions(front, run, other_fleets_ports, tokens.hash_of)
+    return with_returns(explaining_loss(naming_awaited(front, awaited_sites), why_lost))
 
 
 def _without_stray_input(site: ASGIApp) -> ASGIApp:

@@ -21,7 +21,7 @@ from overfly.api import make_front, relay_to, serve
 from overfly.api.desk import with_desk
 from overfly.api.monitoring.deliveries import Deliveries
 from overfly.api.monitoring.latency import with_latency
-from overfly.api.operations.loss import explaining_loss, naming_awaited, with_acceptance
+from overfly.api.operations.loss import with_acceptance
 from overfly.api.products.direct import with_direct_downloads
 from overfly.ground.records.archive import count_in, record_in
 from overfly.ground.records.loss import Remains, records_after_loss, records_without_witness, remains_in
@@ -126,9 +126,9 @@ async def run_api_process(
         now,
         run=run,
         other_fleets_ports=deployment.other_fleets_ports,
+        awaited_sites=member.awaited_sites,
+        why_lost=member.why_lost,
     )
-    front = naming_awaited(front, member.awaited_sites)
-    front = explaining_loss(front, member.why_lost)
     own, address = deployment.api_certificate, deployment.layout.hosts[name]
     certificates = ApiCertificates(identity, own, address) if own else None
     tls = certificates.context if certificates else identity.for_clients() if deployment.tls else None

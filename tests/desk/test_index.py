@@ -113,6 +113,15 @@ def test_products_that_expire_leave_their_room_to_new_ones(tmp_path: Path) -> No
     assert index._count <= 101
 
 
+def test_a_product_that_expiry_has_spared_is_found_until_it_is_spared_no_more(tmp_path: Path) -> None:
+    index, draw = Index(tmp_path, "ours"), random.Random(0)
+    index.update({key: drawn(draw, key) for key in ("read", "unread")}, 1)
+    index.expire(1, {"read"})
+    assert [item["id"] for item in index.search(Search(), 9)] == ["read"]
+    index.expire(1)
+    assert not index.search(Search(), 9)
+
+
 def test_no_flipped_bit_gives_a_wrong_answer_or_a_lasting_error(tmp_path: Path) -> None:
     def answers(index: Index) -> object:
         index.expire(1)

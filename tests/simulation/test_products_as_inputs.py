@@ -6,6 +6,7 @@ from typing import Any
 import pytest
 
 from overfly.imaging.imager import Imager
+from overfly.model.calls.listing import Query
 from overfly.model.calls.principal import FIRST_OPERATOR, Principal
 from overfly.model.jobs.expiry import ExpiryChange
 from tests.simulation.reading import Reading, reader
@@ -124,8 +125,11 @@ def test_a_spared_product_stays_while_the_policy_of_the_day_keeps_it(tmp_path: P
     """A restored fleet has no policy, and is promised that nothing more expires."""
     stage = Reading(tmp_path, reader("west", not_before_s=2 * 3600), at_s=ARCHIVED_S)
     stage.until("booked", job="joined")
-    stage.call(lambda core: core.expiry.change(ExpiryChange(products_days=1 / 24), FIRST_OPERATOR))
+    stage.call(lambda core: core.expiry.change(ExpiryChange(1 / 24, 1 / 24), FIRST_OPERATOR))
     assert stage.until("expired")["spared"] == ["west"]
+    assert stage.call(lambda core: core.service.changes(0, FIRST_OPERATOR)).spared == {"west"}
+    listed = stage.call(lambda core: core.service.list_jobs(Query(), FIRST_OPERATOR))
+    assert {job.key for job in listed.jobs} == {"west", "joined"}
     stage.call(lambda core: core.expiry.change(ExpiryChange(), FIRST_OPERATOR))
     stage.until("delivered", job="joined")
     stage.run(3600)

@@ -131,7 +131,7 @@ class Since:
         for job in jobs:
             if job.key in (own := self._horizon_of(job.era)).spared:
                 spared.add(job.key)
-            if job.ended_s is not None and not own.covers_job(job):
+            if job.ended_s is not None and not own.has_passed_job(job):
                 jobs_s = min(jobs_s, job.ended_s)
                 products_s = products_s if own.has_passed(job) else min(products_s, job.ended_s)
         return replace(latest, products_s=products_s, jobs_s=jobs_s, spared=frozenset(spared))

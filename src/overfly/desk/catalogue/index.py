@@ -13,7 +13,7 @@ import math
 import shutil
 import sqlite3
 import zlib
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Container, Iterator, Mapping, Sequence
 from contextlib import closing
 from datetime import datetime
 from itertools import islice
@@ -45,7 +45,7 @@ _PASSING = tuple(f"SQLITE_{name}" for name in ("FULL", "IOERR", "CANTOPEN", "BUS
 _GRID = 64
 _CACHED_ROWS = 4096
 """So many products are compared with a grid at a time, so that the work stays in the processor's cache."""
-_LAYOUT = 3
+_LAYOUT = 4
 """It is raised when the tables or the fields of items change. An index with another layout is built again."""
 _SCHEMA = f"""
 pragma auto_vacuum = full;
@@ -174,10 +174,10 @@ class Index:
                 )
                 self.cursor = cursor
 
-    def expire(self, before_s: float) -> None:
-        """Remove the products that were delivered before that mission time."""
+    def expire(self, before_s: float, spared: Container[str] = ()) -> None:
+        """Remove the products that were delivered before that mission time, and are not `spared`."""
         rows = self._db.execute(f"{_ROWS} where ended_s < ?", (before_s,))
-        self.update({key: None for _, key, *_ in map(_verified, rows)})
+        self.update({key: None for _, key, *_ in map(_verified, rows) if key not in spared})
 
     def sketches(self) -> list[str]:
         return [key for (key,) in self._db.execute("select key from facts where is_sketch")]

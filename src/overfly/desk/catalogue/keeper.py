@@ -90,7 +90,7 @@ class CatalogueKeeper:
             listings = await asyncio.gather(*(self._listing(ended[key], CALL_WALL_S) for key in delivered))
             news = dict.fromkeys(ended) | dict(zip(delivered, listings, strict=True))
             await self._in_thread(partial(index.update, news, batch.cursor))
-            await self._in_thread(partial(index.expire, batch.expired_before_s))
+            await self._in_thread(partial(index.expire, batch.expired_before_s, batch.spared))
             if not batch.more:
                 return index
 

@@ -79,7 +79,7 @@ class Catalogue:
             some.append(Change(change.cursor, self._shown(change.job, horizon)))
             if len(some) == MAX_SCANNED:
                 until = change.cursor
-        return Changes(tuple(some), max(after, until), until < cursor, horizon.products_s)
+        return Changes(tuple(some), max(after, until), until < cursor, horizon.products_s, horizon.spared)
 
     def _shown(self, record: JobRecord, horizon: Horizon) -> JobRecord:
         """A product that was deleted has never expired. Its deletion is a later change."""

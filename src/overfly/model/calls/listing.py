@@ -67,6 +67,8 @@ class Changes(Struct, frozen=True):
     """Whether more changes are already waiting after `cursor`."""
     expired_before_s: float = 0.0
     """The products of the jobs that ended before this have expired. Unlike a deletion, that makes no change."""
+    spared: frozenset[str] = frozenset()
+    """The jobs whose products have not expired all the same, since other jobs have been reading them."""
 
 
 def place_at(submitted_s: float) -> str:

@@ -2,8 +2,8 @@
 
 An operator's *policy* says how long things are kept. It moves the *horizon*, which never moves back: whatever ended
 before the horizon has expired. So one write expires any number of jobs, and a longer policy brings nothing back.
-Only a product that a job under way reads outlasts the horizon. It expires once no such job is left, and the policy
-that holds then does not keep it.
+Only a product that a job under way reads outlasts the horizon, and its own job with it. They expire once no such
+reader is left, and the policy that holds then does not keep the product.
 
 An expired job keeps its record, and so its key and its status. It leaves the lists, and loses its history.
 """
@@ -44,6 +44,9 @@ class Horizon(Extensible, frozen=True):
         return record.ended_s is not None and record.ended_s < self.products_s
 
     def covers_job(self, record: JobRecord) -> bool:
+        return self.has_passed_job(record) and record.key not in self.spared
+
+    def has_passed_job(self, record: JobRecord) -> bool:
         return record.ended_s is not None and record.ended_s < self.jobs_s
 
     def has_removed(self, record: JobRecord) -> bool:

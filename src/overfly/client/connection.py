@@ -13,8 +13,9 @@ from urllib.parse import quote, urlencode
 import httpx
 import msgspec
 
+from overfly.client.transport import http_client
 from overfly.model.calls.confirming import HEADER, MAX_QUESTIONS, QUESTION, WAITED, confirming
-from overfly.model.calls.endpoints import ENDPOINTS, Endpoints, held_endpoints, trust_in
+from overfly.model.calls.endpoints import ENDPOINTS, Endpoints, held_endpoints
 from overfly.model.calls.sessions import RUN, Session, are_of_one_fleet
 from overfly.model.codec import decode_json
 from overfly.model.errors import (
@@ -99,13 +100,7 @@ class Connection:
         """The file from which the token has come, and in which each start of the fleet issues another."""
         self._token, self._run = token, ""
         self._retry_for_s, self._timeout_s = retry_for_s, timeout_s
-        try:
-            trust = trust_in(ca) if ca else True
-        except (OSError, ValueError) as error:
-            raise InputError(
-                f"{ca}: {getattr(error, 'strerror', error)}; copy the fleet's ca.pem there"
-            ) from None
-        self._http = httpx.Client(timeout=timeout_s, verify=trust)
+        self._http = http_client(self._urls, ca, timeout_s)
 
     @classmethod
     def from_folder(cls, data: AnyPath, *, token: str | None = None, retry_for_s: float = 30) -> Self:

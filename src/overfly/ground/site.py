@@ -15,6 +15,7 @@ from overfly.ground.monitoring.hosts import HostWatch
 from overfly.ground.monitoring.logbook import Logbook
 from overfly.ground.network import messages as msg
 from overfly.ground.network.calls import UNSURE
+from overfly.ground.network.slow_answers import SlowAnswers
 from overfly.ground.previews.keeper import PreviewKeeper
 from overfly.ground.products.checked import CheckedSegments
 from overfly.ground.products.object_sweep import ObjectSweep
@@ -56,6 +57,7 @@ from overfly.model.jobs.plan import Task
 from overfly.model.messaging.messages import Command, ExecuteOnProducts, Report, Run, Telecommand
 from overfly.model.operations.performance import Comparison
 from overfly.model.ports import ShardHost, SiteHost, StationHost
+from overfly.model.timeouts import PATIENCE_WALL_S
 from overfly.resources.utilization import use_of
 
 _FOR_PREVIEWS = msg.KeepPreview, msg.ListPreviews, msg.FetchPreview
@@ -145,6 +147,7 @@ class SiteCore(StationCore):
             self.calls,
             self.read,
             self._follower,
+            SlowAnswers(host, self.membership.first_tries, PATIENCE_WALL_S),
         )
         make_leader = partial(Leader, parts)
         self._election = Election(

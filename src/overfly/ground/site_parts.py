@@ -9,6 +9,7 @@ from overfly.ground.follower import Follower
 from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Message
+from overfly.ground.network.slow_answers import SlowAnswers
 from overfly.ground.records.registry import Registry
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.ports import SiteHost
@@ -26,3 +27,5 @@ class SiteParts(NamedTuple):
     read: Callable[[str, bytes], Message | None]
     """As `StationCore.read`."""
     follower: Follower
+    reviews: SlowAnswers
+    """The answers to changes of the fleet, which outlast a term."""

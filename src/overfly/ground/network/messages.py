@@ -32,7 +32,7 @@ from overfly.model.operations.denial import Denial
 from overfly.model.operations.outage import PlannedOutage
 from overfly.model.operations.status import HostSilence
 from overfly.model.ports import Seat
-from overfly.model.timeouts import CALL_WALL_S
+from overfly.model.timeouts import CALL_WALL_S, LEADER_WALL_S
 
 _ASKS = "?"
 
@@ -439,6 +439,8 @@ class DryRun(Request, frozen=True):
     received_s: float
     who: Principal
     rehearsed: Rehearsed | None = None
+    wall_s: float = LEADER_WALL_S
+    """How long its site waits for the answer."""
 
 
 class Cancel(Request, frozen=True):

@@ -5,8 +5,10 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from functools import partial
 
+from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.ports import Clock
+from overfly.model.timeouts import LEADER_WALL_S
 
 
 class Mutex:
@@ -24,6 +26,15 @@ class Mutex:
             yield
         finally:
             self._clock.at(self._clock.now(), partial(done.resolve, None))
+
+    @asynccontextmanager
+    async def held_for_a_caller(self) -> AsyncIterator[None]:
+        """As `held`, for a call to the leader. Raise `Unavailable` if its site has stopped waiting by its turn."""
+        until_s = self._clock.now() + LEADER_WALL_S * self._clock.speed
+        async with self.held():
+            if self._clock.now() > until_s:
+                raise Unavailable("nobody waits for the answer")
+            yield
 
 
 class Semaphore:

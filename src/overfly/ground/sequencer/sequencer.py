@@ -43,6 +43,7 @@ from overfly.ground.sequencer.booking.repairs import Repairs
 from overfly.ground.sequencer.confirmations import Confirmations
 from overfly.ground.sequencer.fence import OrderFence
 from overfly.ground.sequencer.fleet_versions.draining import Draining
+from overfly.ground.sequencer.fleet_versions.reviews import Reviews
 from overfly.ground.sequencer.fleet_versions.version_sender import VersionSender
 from overfly.ground.sequencer.fleet_versions.versions import Versions
 from overfly.ground.sequencer.hearings import Hearings
@@ -160,6 +161,7 @@ class Sequencer:
             Draining(state, uplinks, jobs.saved),
             jobs.saved,
             committer.ledger,
+            Reviews(host, state, site.reviews),
         )
         self.watch = FleetWatch(
             host,
@@ -333,7 +335,7 @@ class Sequencer:
     async def answer(self, call: SequencerCall) -> Answer:
         match call:
             case msg.DryRun():
-                return await self._quotes.dry_run(call.job, call.received_s, call.who, call.rehearsed)
+                return await self._quotes.dry_run(call)
             case msg.AskBudgets():
                 return Answer(200, body=self._budgets())
             case msg.GiveUpArchive():

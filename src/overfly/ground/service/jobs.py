@@ -152,7 +152,7 @@ class JobService:
     ) -> Quote | Answer:
         """Return the schedule that the job would get, as a dry run. Its key may be in use, and nothing is reserved."""
         received_s, job = self._host.now(), parse_job(raw, self.fleet)
-        answer = await self._calls.ask_leader(wall_s, DryRun, job, received_s, who, rehearsed)
+        answer = await self._calls.ask_leader(wall_s, DryRun, job, received_s, who, rehearsed, wall_s)
         return answer.quote or answer
 
     @answered

@@ -77,21 +77,24 @@ class FirstPlans:
 
     async def plan(
         self,
-        priority: Priority,
         job: Job,
         start_s: float,
         request: MakeRequest,
+        since_s: float,
+        sender: str,
         is_wanted: Callable[[], bool] = lambda: True,
         next_try: Callable[[], Awaitable[None]] | None = None,
-        since_s: float = math.inf,
-        sender: str = "",
+        *,
+        is_dry_run: bool = False,
     ) -> PlanChange | Refusal:
+        rank = Priority.URGENT if job.priority == "urgent" else Priority.ROUTINE
         if refusal := await refusal_unplanned(job, self._state.fleet, start_s, self._host):
             return refusal
         outcome = await self._planners.plan(
-            priority,
+            Priority.DRY_RUN if is_dry_run else rank,
             job,
             request,
+            rank=rank,
             since_s=since_s,
             sender=sender,
             propose=self._exchanges.proposer_for(job),

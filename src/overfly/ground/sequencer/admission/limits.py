@@ -4,22 +4,16 @@ Only the leader admits jobs, and `usage.py` has its totals. A job counts against
 that it passes the check, so requests that are planned side by side cannot exceed it together.
 """
 
-from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 
 from overfly.ground.sequencer.admission.fair_share import FairShare
 from overfly.ground.sequencer.admission.usage import Usage
-from overfly.ground.sequencer.mutex import Semaphore
 from overfly.model.calls.principal import Principal, Quota
 from overfly.model.fleets.fleet import Fleet
-from overfly.model.jobs.job import Answer, Job, Limit
+from overfly.model.jobs.job import Job, Limit
 from overfly.model.ports import SiteHost
 from overfly.model.shares import Share
-from overfly.orbits.light import start_in_turns
 from overfly.orbits.sky import Sky
-
-MAX_DRY_RUNS = 2
-"""How many of one analyst's dry runs may be waiting or being planned."""
 
 
 class OverLimit(Exception):
@@ -36,58 +30,23 @@ class AnalystLimits:
     def __init__(self, host: SiteHost, fleet: Fleet, usage: Usage, sky: Sky) -> None:
         self._host, self._fleet, self._usage = host, fleet, usage
         self._sky, self._fair_share = sky, FairShare(fleet, usage, sky)
-        self._open_dry_runs = Counter[str]()
-        self._dry_runs = Semaphore(host)
 
     async def count(self, who: Principal, job: Job, start_s: float) -> None:
         """Count a job against its analyst's quota, or raise `OverLimit`."""
         if who.quota is not None:
-            await self._check(who, who.quota, job, start_s)
+            await self.check(who, job, start_s)
             self._usage.count(who.owner, job)
 
     def discount_unless_planned(self, key: str) -> None:
         if not self._usage.has_plan(key):
             self._usage.discount(key)
 
-    async def dry_run(
-        self,
-        who: Principal,
-        job: Job,
-        received_s: float,
-        quote: Callable[[float], Awaitable[Answer]],
-        supposed: Callable[[], Usage] | None = None,
-    ) -> Answer:
-        """Wait in the queue of dry runs, and return the result of `quote`.
-
-        Raise `OverLimit` if submitting the job would exceed the analyst's quota or fair share. A rehearsal gives
-        the usage that is `supposed`.
-        """
-        if who.quota is None:
-            return await quote(await self._start_of(job, received_s))
-        if self._open_dry_runs[who.owner] >= MAX_DRY_RUNS:
-            raise Busy
-        self._open_dry_runs[who.owner] += 1
-        try:
-            start_s = await self._start_of(job, received_s)
-            async with self._dry_runs:
-                await self._check(who, who.quota, job, start_s, supposed)
-                return await quote(start_s)
-        finally:
-            self._open_dry_runs[who.owner] -= 1
-
-    def _start_of(self, job: Job, received_s: float) -> Awaitable[float]:
-        """Work out a job's start. That may be costly, so it comes after the limits on an analyst's requests."""
-        return start_in_turns(job, self._fleet.epoch, received_s, self._host)
-
-    async def _check(
-        self,
-        who: Principal,
-        quota: Quota,
-        job: Job,
-        start_s: float,
-        supposed: Callable[[], Usage] | None = None,
+    async def check(
+        self, who: Principal, job: Job, start_s: float, supposed: Callable[[], Usage] | None = None
     ) -> None:
-        """Raise `OverLimit` if the job would exceed a limit."""
+        """Raise `OverLimit` if the job would exceed a limit. A rehearsal gives the usage that is `supposed`."""
+        if (quota := who.quota) is None:
+            return
         await self._host.shares.turn(Share.BOOKINGS)
         # A share depends on what is free, and so on everybody's plans.
         while self._usage.tally_some():

@@ -8,8 +8,9 @@ The last places go by *seniority*. The very last is for a request that has waite
 one before it for a request that has waited longer than half of them. So while there is a crowd, places go to ever older
 requests. The room shrinks when plans take longer, so one place beyond it is always kept for the oldest of all.
 
-Only some of an analyst's jobs at a time have a *turn*, in which they go on to the planners' queue. The analysts who
-have any waiting share the workers equally, but for a few that are left to the next. So a flood delays only its sender.
+Only some of an analyst's jobs and dry runs at a time have a *turn*, in which they go on to the planners' queue. The
+analysts who have any waiting share the workers equally, but for a few that are left to the next. So a flood delays only
+its sender.
 
 The sites get credits for half of the places (`service/credits.py`), so few of their tries find none.
 """
@@ -153,16 +154,23 @@ class AdmissionQueue:
 
     @asynccontextmanager
     async def turn(self, who: Principal, *, is_urgent: bool) -> AsyncIterator[None]:
-        """Wait for a turn of the analyst's, and keep it. An operator needs none. The block must not raise."""
+        """Wait for a turn of the analyst's, and keep it. An operator needs none."""
         if who.quota is None:
             yield
             return
         turns = self._turns.setdefault(who.owner, Semaphore(self._clock, self._turns_each))
         await turns.enter(is_urgent=is_urgent)
-        yield
-        turns.leave()
+        try:
+            yield
+        except Exception:  # Not `finally`, which also runs when an ended term is collected as garbage.
+            self._end_turn(who.owner)
+            raise
+        self._end_turn(who.owner)
+
+    def _end_turn(self, owner: str) -> None:
+        (turns := self._turns[owner]).leave()
         if not turns.running:
-            del self._turns[who.owner]
+            del self._turns[owner]
 
     def _turns_each(self) -> int:
         return max(PLANNED_AT_ONCE, (self._planners.at_once - PLANNED_AT_ONCE) // max(1, len(self._turns)))

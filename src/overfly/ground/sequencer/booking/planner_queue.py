@@ -85,6 +85,7 @@ class PlannerQueue:
         make_request: MakeRequest,
         by_s: float = math.inf,
         *,
+        rank: Priority | None = None,
         slack_s: float = 0,
         since_s: float = math.inf,
         sender: str = "",
@@ -103,7 +104,7 @@ class PlannerQueue:
 
         Jobs that make way are sent their new plans, as is the job of an `EXCHANGE`. All are saved in one write.
         """
-        await (turn := self.triage.queue(priority, job, slack_s, since_s, sender)).begun
+        await (turn := self.triage.queue(priority, job, slack_s, since_s, sender, rank)).begun
 
         async def await_client() -> None:
             if next_try and not is_wanted():

@@ -59,6 +59,7 @@ class Turn:
     """When its client began to ask."""
     sender: str
     """Whose new job it is, if it is one."""
+    is_dry_run: bool
     begun: Future[None] = field(default_factory=Future)
     took_s: float = 0
     """For how long it had kept a worker when it last stepped aside."""
@@ -118,13 +119,23 @@ class Triage:
         return now_s - min((turn.came_s for turn in (*self._repairs, *self._others)), default=now_s)
 
     def queue(
-        self, priority: Priority, job: Job, slack_s: float = 0, since_s: float = math.inf, sender: str = ""
+        self,
+        priority: Priority,
+        job: Job,
+        slack_s: float = 0,
+        since_s: float = math.inf,
+        sender: str = "",
+        rank: Priority | None = None,
     ) -> Turn:
-        """Return a request's turn, which may have begun already. `slack_s` is how much time a repair has to spare."""
-        policy, now_s = self._policy, self._host.now()
+        """Return a request's turn, which may have begun already. `slack_s` is how much time a repair has to spare.
+
+        A client's dry run waits with the `rank` that its job would have.
+        """
+        policy, now_s, is_dry_run = self._policy, self._host.now(), priority == Priority.DRY_RUN
+        priority = priority if rank is None else rank
         delay_s = self._state.wall(policy.delays_wall_s[min(priority, Priority.DRY_RUN)])
         delay_s += policy.slack_share * min(slack_s, policy.ample_slack_s)
-        turn = Turn(priority, _place_of(job), now_s, now_s + delay_s, min(since_s, now_s), sender)
+        turn = Turn(priority, _place_of(job), now_s, now_s + delay_s, min(since_s, now_s), sender, is_dry_run)
         self._enter(turn)
         return turn
 
@@ -149,7 +160,7 @@ class Triage:
             self.step_aside(turn)
 
     def _may_go(self, turn: Turn) -> bool:
-        is_spared = turn.priority in (Priority.REPAIR, Priority.DRY_RUN)
+        is_spared = turn.is_repair or turn.is_dry_run
         return is_spared or not self._right_of_way or self._right_of_way[0] is turn
 
     def resume(self, turn: Turn) -> Future[None]:

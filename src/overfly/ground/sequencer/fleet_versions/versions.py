@@ -15,8 +15,6 @@ from msgspec import json
 from msgspec.structs import replace
 
 from overfly.contacts.mending import NOTICE_S
-from overfly.ground.estimation.orbit_losses import OrbitReview
-from overfly.ground.estimation.outages import Outages
 from overfly.ground.fleet.file_record import Start, start_on, unstated_change
 from overfly.ground.fleet.updates import FleetUpdates, Update
 from overfly.ground.fleet.version_records import (
@@ -30,6 +28,7 @@ from overfly.ground.network.messages import ChangeOrbits
 from overfly.ground.records.writer import FencedWriter
 from overfly.ground.sequencer.fleet_versions.draining import ROUND_S, Draining
 from overfly.ground.sequencer.fleet_versions.preparation import STILL_MENDING, Preparation
+from overfly.ground.sequencer.fleet_versions.reviews import Reviews
 from overfly.ground.sequencer.fleet_versions.version_sender import VersionSender
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.live_jobs import SavedJob
@@ -42,16 +41,15 @@ from overfly.model.events.failures import WrongFleet
 from overfly.model.fleets.almanac import FIRST_VERSION, Almanac, FleetVersion, OrbitsChanged
 from overfly.model.fleets.file_description import HOW_TO_STATE
 from overfly.model.fleets.roster import RosterChange, refuse_retired, without_leavers
+from overfly.model.future import Future
 from overfly.model.jobs.job import Answer
-from overfly.model.jobs.plan import Plan
-from overfly.model.ports import Reads, SiteHost, next_turn, sleep
+from overfly.model.ports import Reads, SiteHost, sleep
 from overfly.model.timeouts import RECORDS_WALL_S
 from overfly.orbits.doubts import ages_days, out_of_orbit
 from overfly.orbits.lru import LruCache
 from overfly.resources.ledger import Ledger
 
 MOST_PLANNED = 2000
-_JOBS_PER_TURN = 5
 _KEYS_PER_WRITE = 50
 
 
@@ -69,6 +67,7 @@ class Versions:
         draining: Draining,
         jobs: Mapping[str, SavedJob],
         ledger: Ledger,
+        reviews: Reviews,
     ) -> None:
         self._host, self._state, self._writer, self._version_sender, self._jobs = (
             host,
@@ -82,7 +81,7 @@ class Versions:
         self._waiting: FleetVersion | None = None
         self._filed: Mapping[str, int] = {}
         self._ended: list[str] = []
-        self._ledger = ledger
+        self._ledger, self._reviews = ledger, reviews
         self._unwritten: dict[str, bytes] = {}
         self._start = Start()
         self._timers_s: set[float] = set()
@@ -198,8 +197,14 @@ class Versions:
                     await self._commit(self._outlook._replace(almanac=after), {})
         self._is_settling = False
 
-    async def change(self, asked: ChangeOrbits, also: dict[str, bytes]) -> Answer:
-        """Answer with an `OrbitsChanged`. The new versions are written together with `also`.
+    def resume(self, asked: ChangeOrbits) -> Future[Answer] | None:
+        """Return the answer for a try whose change has been dealt with, if no earlier try has heard that."""
+        return self._reviews.resume(asked, self._outlook)
+
+    async def change(
+        self, asked: ChangeOrbits, came_s: float, also: dict[str, bytes]
+    ) -> Answer | Future[Answer]:
+        """Answer with an `OrbitsChanged`, or return one that is to come. The new versions are written with `also`.
 
         Raise `InputError` for a change that the fleet cannot follow.
         """
@@ -238,7 +243,7 @@ class Versions:
             new.number if is_new else before.latest,
             new.from_s if is_new else before.last_from_s,
             new.satellites,
-            tuple(await self._touched(plans, before, after)),
+            (),
             outlook.manoeuvres(
                 now_s, {name for one in (draft, *(asked.later or ())) for name in one.satellites}
             ),
@@ -246,7 +251,10 @@ class Versions:
             nodes.leaving,
             nodes.refitted,
         )
-        return Answer(201 if is_new and not asked.is_dry_run else 200, body=json.encode(said))
+        if not is_new:
+            return Answer(200, body=json.encode(said))
+        left = self._outlook if asked.is_dry_run else outlook
+        return self._reviews.begin(asked, came_s, left, said, plans, (before, after))
 
     def _timed(self, asked: ChangeOrbits) -> Update:
         """Give an update its start. One whose operator has fixed no time speaks of the present."""
@@ -341,24 +349,6 @@ class Versions:
                 await self._commit_when_mended(outlook)
             except Unavailable:
                 self._publish_at(state.now_s + state.wall(RECORDS_WALL_S))
-
-    async def _touched(self, plans: Sequence[Plan], before: Almanac, after: Almanac) -> list[str]:
-        """Return the jobs whose plans lose something by the versions that `after` has and `before` has not."""
-        state, touched = self._state, list[str]()
-        if not plans:
-            return touched
-        old, new = (
-            OrbitReview(one.roster(state.fleet), state.contacts.following(one)) for one in (before, after)
-        )
-        old_outages, new_outages = (Outages(one.roster(state.fleet)) for one in (before, after))
-        for count, plan in enumerate(plans, 1):
-            now_s = state.now_s
-            loses_a_node = new_outages.crossing(plan, now_s) != old_outages.crossing(plan, now_s)
-            if loses_a_node or ((lost := new.losses(plan)).about and lost != old.losses(plan)):
-                touched.append(plan.job)
-            if count % _JOBS_PER_TURN == 0:
-                await next_turn(self._host)
-        return touched
 
     def _log(self, versions: Sequence[FleetVersion]) -> None:
         for version in (version for version in versions if not version.squashed):

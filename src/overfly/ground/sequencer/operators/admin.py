@@ -127,12 +127,17 @@ class Admin:
                 listed = self._incidents.listed(message.limit, message.node, message.job, message.silences)
                 return Answer(200, body=json.encode(listed))
             case ChangeOrbits():
-                async with self._in_turn(message, ORBITS_VERSION, _ORBITS) as version:
-                    return await self._versions.change(message, version)
+                return await (self._versions.resume(message) or self._change_orbits(message))
             case NoteBackup():
                 return await self._note_backup(message.mission_s, message.by)
             case _:
                 return await self._change(message)
+
+    async def _change_orbits(self, change: ChangeOrbits) -> Answer:
+        came_s = self._host.now()
+        async with self._in_turn(change, ORBITS_VERSION, _ORBITS) as version:
+            answer = await self._versions.change(change, came_s, version)
+        return answer if isinstance(answer, Answer) else await answer
 
     async def _change(self, change: Announce | Withdraw | SetPause | Deny | SetForecast) -> Answer:
         match change:
@@ -171,7 +176,7 @@ class Admin:
         Yield the entry of the new version, which must be written in the same commit as the change. Only the leader
         writes it, so the version that was checked here is still the latest at that commit.
         """
-        async with self._versions.mutex.held():
+        async with self._versions.mutex.held_for_a_caller():
             for subject in subjects:
                 self._decisions.check(change.ticket, subject)
             if change.precondition is not None:

@@ -47,7 +47,7 @@ class ScheduleBook:
     async def answer(self, asked: AskSchedules) -> Answer:
         """Answer with `Schedules`. Calls take turns, so that any number of them gets one share of the loop."""
         await self._writer.check()
-        async with self._mutex.held():
+        async with self._mutex.held_for_a_caller():
             await self._catch_up()
             return Answer(200, body=json.encode(await self._page(asked)))
 

@@ -1,10 +1,12 @@
 """The parameters of jobs, orders and standing orders."""
 
+from types import SimpleNamespace
+
 import httpx
 import pytest
 from msgspec.structs import replace
 
-from overfly.desk.routes.requests import identity_of
+from overfly.desk.routes.requests import identity_of, terms_of
 from overfly.model.errors import InputError
 from overfly.model.fleets.fleet import OpCost
 from overfly.model.jobs.job_format import fingerprint, job_for_any_fleet, job_to_json, parse_job
@@ -99,3 +101,14 @@ async def test_each_period_of_a_standing_order_has_the_parameters_of_its_time() 
         await world.play(24 * HOUR_S)
     given = [dict(job.step["ships-0"].parameters) for job in world.admitted.values()]
     assert given == [{"contrast": 5}, {"contrast": 5}, {"contrast": 6}]
+
+
+@played
+async def test_an_order_of_a_detector_always_states_its_resolution_and_stays_the_same_order() -> None:
+    desk = SimpleNamespace(
+        ground=SimpleNamespace(fleet=replace(world_with_ships().fleet, detectors=("ships",)))
+    )
+    asked = OrderRequest(key="k", recipe="ships", tile_mb=750)
+    assert terms_of(desk, asked).pixel_m == 20
+    assert terms_of(desk, replace(asked, recipe="mosaic")).pixel_m is None
+    assert identity_of(replace(asked, pixel_m=20)) == identity_of(asked)

@@ -66,10 +66,10 @@ class MergingWorld(World):
             if record.owner == owner and record.submitted_s >= since_s:
                 yield record
 
-    async def place(self, key: str, owner: str, **terms: object) -> None:
+    async def place(self, key: str, owner: str, cuts: list[Cut] = CUTS, **terms: object) -> None:
         given = Terms(start="now", min_sun_elevation_deg=None, deadline_s=86_400, **terms)
-        order = progress.new_order(key, owner, "mosaic", given, "", CUTS, self.fleet.date_of(self.now_s))
-        while not await self.books.swap((None, order), put={area_key(order): codec.encode(CUTS)}):
+        order = progress.new_order(key, owner, "mosaic", given, "", cuts, self.fleet.date_of(self.now_s))
+        while not await self.books.swap((None, order), put={area_key(order): codec.encode(cuts)}):
             pass
 
 
@@ -118,13 +118,14 @@ async def test_cells_go_with_their_last_part_and_an_order_can_have_its_own_captu
     assert first == second == world.discarded
 
 
-@pytest.mark.parametrize(("tile_mb", "shares"), [(2.5, False), (3, True)])
+@pytest.mark.parametrize(("tile_mb", "shares"), [(11, False), (12, True)])
 @played
 async def test_a_part_shares_only_if_cells_give_it_the_fewest_pixels(tile_mb: float, shares: bool) -> None:
-    """At 10 m for 3,000 MB, a tile of 2.87 MB has 4,096 pixels."""
+    """At 10 m for 3,000 MB, a quarter of a tile of 11.5 MB has 4,096 pixels."""
+    quarter = Tile(0.01, 0.01, (((0.01, 0.01), (0.103, 0.01), (0.103, 0.103), (0.01, 0.103)),))
     world = MergingWorld()
     for key, owner in zip("abc", ("ada", "ada", "bob"), strict=True):
-        await world.place(key, owner, tile_mb=tile_mb)
+        await world.place(key, owner, [replace(CUTS[0], tiles=(quarter,))], tile_mb=tile_mb)
         await world.play(300)
     await world.play(30_000)
     assert [order.status for order in world.books.all(Order)] == ["delivered"] * 3

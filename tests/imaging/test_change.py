@@ -93,7 +93,7 @@ def product_of(fleet: Fleet, job: Job, time_s: float, draw: random.Random, steep
         else:
             inputs = [outputs[name] for name in step.inputs]
             outputs[step.id] = imager.compute(
-                step.op, inputs, sizes_mb[step.id], product=step.id == job.product
+                step.op, inputs, sizes_mb[step.id], product=step.id == job.product, pixel_m=step.pixel_m
             )
     return outputs[job.product]
 

@@ -48,7 +48,7 @@ def bad_nodata(inputs, context): return replace(inputs[0].layers, nodata=-1)
 def not_features(inputs, context): return Detections([{"type": "Point", "coordinates": [4.2, 45]}])
 def nested(inputs, context): return Detections([_at(0, 0) | {"geometry": _at(4.2, 45)}])
 def in_metres(inputs, context): return Detections([_at(594_000, 4_983_000)])
-def too_many(inputs, context): return Detections([_at(4.2, 45)] * 1000)
+def too_many(inputs, context): return Detections([_at(4.2, 45)] * 10_000)
 def two_points(inputs, context): return Detections([_at(4.2, 45), _at(4.16, 45.04)])
 
 def _at(x, y):

@@ -5,6 +5,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import shapely
+from msgspec.structs import replace
 
 from overfly.imaging.camera import window_of
 from overfly.imaging.change_bands import LEAST_MARKED, UNCHANGED
@@ -23,10 +24,17 @@ TRIANGLE = (((11.28, 48.14), (11.4, 48.19), (11.24, 48.27)),)
 
 
 def products(
-    tiles: list[Tile], recipe: str, baseline_s: float | None = None, more: str = ""
+    tiles: list[Tile],
+    recipe: str,
+    baseline_s: float | None = None,
+    more: str = "",
+    byte_scale: int | None = None,
 ) -> tuple[bytes, bytes]:
     """Return an order's product from cells, and that of one job that captures the same cells."""
-    imager = Imager(parse_fleet(text_of("ground") + more, Path()))
+    fleet = parse_fleet(text_of("ground") + more, Path())
+    imager = Imager(
+        replace(fleet, settings=replace(fleet.settings, byte_scale=byte_scale)) if byte_scale else fleet
+    )
     taken, own = [], []
     for number, (cell, outline) in enumerate(cells_under(shape_of(job_over(tiles, recipe, Terms()))).items()):
         shot = Shot("s", cell.lat, cell.lon, 1000, 10 * number % 40, 70 * number, baseline_s=baseline_s)
@@ -60,7 +68,7 @@ def products(
 def test_it_has_the_pixels_of_a_direct_merge_and_none_outside_the_order(
     tiles: list[Tile], recipe: str
 ) -> None:
-    product, whole = products(tiles, recipe)
+    product, whole = products(tiles, recipe, byte_scale=5000)  # Both then have over 4,096 pixels.
     ours, direct = read_product(product), read_product(whole)
     grid, (rows, columns) = ours.grid, np.indices(ours.has_data.shape)
     top = round((grid.lat - direct.grid.lat) / grid.lat_per_row)

@@ -28,7 +28,7 @@ class Ground:
         self.cells: dict[str, tuple[Job, float]] = {}
         self.cancelled: list[str] = []
         policy = PoolPolicy(repeats=2, reuse=reuse)
-        self.pool = Pool(policy, datetime(2027, 1, 4, tzinfo=UTC), self, "ABCDE")
+        self.pool = Pool(policy, datetime(2027, 1, 4, tzinfo=UTC), self, "ABCDE", {})
         for _ in range(crowd):
             assert self.order(**terms) == []
 

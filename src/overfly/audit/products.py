@@ -229,6 +229,6 @@ def _remade(imager: Imager, recipe: _Recipe, product_of: Callable[[str], bytes])
         else:
             inputs = [made[source] for source in step.inputs]
             made[step.id] = imager.compute(
-                step.op, inputs, size_mb, product=product, parameters=step.parameters
+                step.op, inputs, size_mb, product=product, parameters=step.parameters, pixel_m=step.pixel_m
             )
     return made[job.product]

@@ -19,7 +19,6 @@ from overfly.model.errors import Unavailable
 from overfly.model.future import Future, attempt
 from overfly.model.jobs.job import Job, JobRecord
 from overfly.model.timeouts import SILENT_WALL_S
-from overfly.orders.cells import is_coarser_from_cells
 from overfly.orders.pool import Pool
 
 _TRIES = 20
@@ -32,11 +31,11 @@ class DeskPool:
     def __init__(self, ground: GroundControl, on_bug: OnBug) -> None:
         self._ground, self._on_bug, policy = ground, on_bug, ground.fleet.pool
         sites = [it.name for it in ground.fleet.stations if it.control and it.processors]
-        self._pool = policy and Pool(policy, ground.fleet.epoch, self, sites)
+        self._pool = policy and Pool(policy, ground.fleet.epoch, self, sites, ground.fleet.resolution_m)
         self._window, self._tasks = asyncio.Semaphore(WINDOW), set[asyncio.Task[None]]()
 
     async def job_for(self, part: Job, who: Principal, now_s: float) -> Job:
-        if not self._pool or is_coarser_from_cells(part, self._ground.fleet.resolution_m):
+        if not self._pool:
             return part
         customer = who.owner if who.quota else None
         return await awaited(attempt(self._pool.job_for(part, now_s, now_s, customer)))

@@ -38,7 +38,8 @@ def with_baseline(standing: StandingOrder, epoch: datetime) -> StandingOrder:
 
 def with_series(old: StandingOrder, new: StandingOrder, *, has_other_area: bool) -> StandingOrder:
     """Return an edited standing order, in a new series if its products will have other pixels or another baseline."""
-    is_alike = old.terms.tile_mb == new.terms.tile_mb and _baseline(old.terms) == _baseline(new.terms)
+    is_as_fine = (old.terms.tile_mb, old.terms.pixel_m) == (new.terms.tile_mb, new.terms.pixel_m)
+    is_alike = is_as_fine and _baseline(old.terms) == _baseline(new.terms)
     return new if is_alike and not has_other_area else replace(new, series=old.series + 1)
 
 

@@ -56,20 +56,12 @@ class OnBoardComputer:
         takes_s *= self._variation.time_factor(*name)
         size_mb = limited_mb(call.input_mb * cost.output_ratio * self._variation.size_factor(*name))
         work = Countdown(host, takes_s, call.start_s)
+        asked = PlugInCall(call.op, call.inputs, size_mb, call.product, call.parameters, call.pixel_m)
         if self._apart or self._imager.is_plug_in(call.op):
-            asked = PlugInCall(call.op, call.inputs, size_mb, call.product, call.parameters)
             plug_in = host.plug_ins.run(asked, work.end_s)
             step = _Step(host, plug_in.result, takes_s, size_mb, plug_in)
         else:
-            compute = partial(
-                self._imager.compute,
-                call.op,
-                call.inputs,
-                size_mb,
-                product=call.product,
-                parameters=call.parameters,
-            )
-            step = _Step(host, start_early(host, compute), takes_s, size_mb)
+            step = _Step(host, start_early(host, partial(self._imager.run, asked)), takes_s, size_mb)
         if takes_s > call.booked_s + _ROUNDING_S:
             Countdown(host, call.booked_s, call.start_s).when_over(partial(step.overran.resolve, None))
         work.when_over(partial(step.ended.resolve, None))

@@ -6,8 +6,8 @@ order, give different bytes.
 A plan needs only an operation's cost, so a workload can be run before its algorithms are written. An operation that
 is not installed then has a *stand-in*: a mosaic of its inputs, with the operation's own name in its lineage.
 
-A product is clipped to the outlines of its captures. Its pixels are as small as its size allows for the ground that was
-captured, however that ground lies.
+A product is clipped to the outlines of its captures. Its pixels have the size that was ordered, or else are as small as
+its size allows for the ground that was captured, however that ground lies.
 
 Built-in operations run in the caller's process. A plug-in is imported and run only in a child process.
 """
@@ -29,9 +29,10 @@ from overfly.imaging.cog import write_cog
 from overfly.imaging.encoding import decode, encode, is_capture, lineage_of, making_of
 from overfly.imaging.extent import extent_of
 from overfly.imaging.feature_collection import write_collection
-from overfly.imaging.grid import Grid, grid_over, union, wrap_lon
+from overfly.imaging.grid import LONGEST_DEG_M, Grid, grid_over, union, wrap_lon
 from overfly.imaging.making import Making, making_after
 from overfly.imaging.operations import Context, mosaic, orthorectify
+from overfly.imaging.pixel_sizes import as_ordered_for, as_ordered_of, least_for_wanted
 from overfly.imaging.plug_ins import Check, checked, limits_of
 from overfly.imaging.products_read import is_product
 from overfly.imaging.provenance import TileMaking
@@ -133,13 +134,20 @@ class Imager:
         return Picture(area.bbox, grid.width, grid.height, clipped.tobytes())
 
     def compute(
-        self, op: str, inputs: Sequence[bytes], size_mb: float, *, product: bool, parameters: Parameters = ()
+        self,
+        op: str,
+        inputs: Sequence[bytes],
+        size_mb: float,
+        *,
+        product: bool,
+        parameters: Parameters = (),
+        pixel_m: float | None = None,
     ) -> bytes:
         """Run operation `op` and return its output.
 
         `inputs` are earlier steps' outputs, or other jobs' products, in the step's order.
         """
-        call = PlugInCall(op, inputs, size_mb, product, parameters)
+        call = PlugInCall(op, inputs, size_mb, product, parameters, pixel_m)
         if self.is_plug_in(op):
             return self.start_plug_in(call).result()
         work = partial(_stand_in, self._ops[op].yields) if op in self._stand_ins else partial(_built_in, op)
@@ -157,6 +165,17 @@ class Imager:
             Exception
         ) as error:  # Any holder may have changed an input. That must cost its job, and not this node.
             raise OverflyError(f"{op} cannot work with its inputs: {error!r}") from error
+
+    def run(self, call: PlugInCall) -> bytes:
+        """Like `compute`, for a call that has come through a port."""
+        return self.compute(
+            call.op,
+            call.inputs,
+            call.size_mb,
+            product=call.product,
+            parameters=call.parameters,
+            pixel_m=call.pixel_m,
+        )
 
     def cloud_in(self, capture: bytes) -> float:
         return cloud_in(capture, self._earth)
@@ -176,6 +195,7 @@ class Imager:
 
         def run_plug_in(inputs: list[Any], context: Context) -> Result:
             faulthandler.enable()
+            inputs = [as_ordered_for(cost, it, context) for it in inputs]
             operation, given = (
                 find_operation(call.op),
                 replace(context, keeps_resolution=cost.yields == "detections"),
@@ -191,7 +211,7 @@ class Imager:
             plain = check(call.op, result, cost, context, _shots_of(inputs), input_bytes)
             if cost.each_tile and isinstance(plain, Detections):
                 return replace(plain, detector=_detector(self._name_of(call), inputs))
-            return plain
+            return as_ordered_of(call.op, plain, context)
 
         work = partial(run, partial(self._apply, run_plug_in, call))
         return PlugInProcess(call.op, work, limits_of(cost, input_bytes + self._pixels(call.size_mb) * BANDS))
@@ -223,11 +243,15 @@ class Imager:
         )
         makings = [making_of(data) for data in inputs]
         known = tuple(filter(None, makings)) if op in BUILT_IN and all(makings) else ()
-        context = Context(self._pixels(size_mb), self._earth, ground, unlit, self._averaged, known)
+        pixel_bytes = self._ops[op].bytes_per_pixel if op in self._ops else BANDS
+        pixels = max(round(self._pixels(size_mb) * BANDS / pixel_bytes), least_for_wanted(results, ground))
+        context = Context(pixels, self._earth, ground, unlit, self._averaged, known, pixel_bytes=pixel_bytes)
+        if call.pixel_m:
+            context = replace(context, pixel_deg=call.pixel_m / LONGEST_DEG_M)
         result = replace(work(results, context), shots=shots)
         if minds_grains and isinstance(result, Raster):
             result = _with_grains_noted(result, results)
-        making = making_after(op, context.pixels, makings, len(shots))
+        making = None if call.pixel_m else making_after(op, context.pixels, makings, len(shots))
         if product and op == ORTHORECTIFY and isinstance(result, Raster) and _is_whole_tile(shots):
             tile = TileMaking(making, result.enlarged_from_deg)
             return self._output(result, lineage, product, tile=tile)

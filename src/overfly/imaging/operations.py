@@ -13,10 +13,10 @@ from msgspec.structs import astuple, replace
 
 from overfly.imaging.camera import Earth
 from overfly.imaging.clouds import cloud_of, without
-from overfly.imaging.grid import Bounds, Grid, grid_over, lon_stretch, union
+from overfly.imaging.grid import Bounds, Grid, grid_at, grid_over, lon_stretch, union
 from overfly.imaging.making import Making
 from overfly.imaging.raster import BANDS, NEAR_INFRARED, Band, Raster, Shot, Words, as_pixels, blank
-from overfly.imaging.warp import paint, resample
+from overfly.imaging.warp import paint, resample, thinned_for
 
 UNLIKE_MEASURES = "unlike measures"
 """The name of a mosaic's fourth band if those of its inputs measure different things."""
@@ -42,6 +42,10 @@ class Context(Struct, frozen=True):
     keeps_resolution: bool = False
     """Whether `mosaic` keeps the finest pixels of its inputs. It does for a step that yields detections. A step that
     yields an image has asked for the size of that by its `output_ratio`."""
+    pixel_deg: float | None = None
+    """The side of the output's pixels in degrees of latitude, if that was ordered. It overrides `pixels`."""
+    pixel_bytes: float = BANDS
+    """The size of one pixel of the output, as the fleet file declares it."""
 
     def at_full_resolution(self) -> "Context":
         """Return the context with which `mosaic` keeps the finest pixels of its inputs."""
@@ -49,16 +53,19 @@ class Context(Struct, frozen=True):
 
     def with_pixels(self, pixels: int) -> "Context":
         """Return the context with which `mosaic` gives about so many pixels."""
-        return replace(self, pixels=pixels, keeps_resolution=False)
+        return replace(self, pixels=pixels, keeps_resolution=False, pixel_deg=None)
 
     @property
     def size_bytes(self) -> int:
         """The real size that was planned for the output."""
-        return self.pixels * BANDS
+        return round(self.pixels * self.pixel_bytes)
 
-    def grid_over(self, area: Bounds, bytes_per_pixel: int = BANDS) -> Grid:
-        """Return the north-up grid over `area` that gives the output its planned size."""
-        return grid_over(area, self.size_bytes // bytes_per_pixel, self.ground)
+    def grid_over(self, area: Bounds, bytes_per_pixel: int | None = None) -> Grid:
+        """Return the north-up grid over `area` that gives the output its ordered pixels, or else its planned size."""
+        heavier = (bytes_per_pixel or self.pixel_bytes) / self.pixel_bytes
+        if self.pixel_deg:
+            return grid_at(area, self.pixel_deg * math.sqrt(max(heavier, 1)))
+        return grid_over(area, int(self.pixels / heavier), self.ground)
 
 
 Operation = Callable[[Sequence[Raster], Context], Raster]
@@ -76,7 +83,8 @@ def _joined(inputs: Sequence[Raster], pictures: Iterable[Raster], context: Conte
     canvas, (measure, scale, offset) = blank(grid), astuple(_shared_measure(inputs))
     is_scaled = measure not in (NEAR_INFRARED, UNLIKE_MEASURES)
     for raster in pictures:
-        paint(canvas, grid, _rescaled(raster, scale, offset) if is_scaled else raster)
+        shown = _rescaled(raster, scale, offset) if is_scaled else raster
+        paint(canvas, grid, thinned_for(shown, grid) if context.pixel_deg else shown)
     return Raster(as_pixels(canvas), grid, area, measure, inputs[-1].shots, scale, offset)
 
 
@@ -90,8 +98,11 @@ def _finest_grid(inputs: Sequence[Raster], area: Bounds, context: Context) -> Gr
         square_deg = grid.lon_per_column * grid.lat_per_row - grid.lon_per_row * grid.lat_per_column
         return abs(square_deg) / lon_stretch(lat)
 
-    pixels = round((context.ground or area.ground) / min(map(pixel_ground, inputs)))
-    return grid_over(area, min(pixels, _MOST_ENLARGED * sum(it.words.size for it in inputs)), context.ground)
+    ground, most = context.ground or area.ground, _MOST_ENLARGED * sum(it.words.size for it in inputs)
+    pixels = min(ground / min(map(pixel_ground, inputs)), most)
+    if context.pixel_deg:
+        return grid_at(area, math.sqrt(ground / pixels))
+    return grid_over(area, round(pixels), context.ground)
 
 
 def _shared_measure(inputs: Sequence[Raster]) -> Band:

@@ -13,7 +13,7 @@ from overfly.imaging.operations import Context
 from overfly.imaging.raster import BANDS, Band, Detections, Layers, Raster, Result, Shot, has_data
 from overfly.model.errors import OverflyError
 from overfly.model.fleets.fleet import OpCost, Yield
-from overfly.model.messaging.real_sizes import SIZE_LIMIT
+from overfly.model.messaging.real_sizes import DETECTIONS_BYTES, SIZE_LIMIT
 from overfly.processes.limited import Limits
 
 TIME_S, TIME_S_PER_MB = 10, 1
@@ -66,13 +66,14 @@ def checked(
         declared = max(context.size_bytes, round(cost.output_ratio * input_bytes), MIN_PIXELS * BANDS)
         if isinstance(plain, Detections):
             size = len(msgspec.json.encode(plain.features))
+            declared = max(declared, DETECTIONS_BYTES * len(shots))
         else:
             values = plain.pixels if isinstance(plain, Raster) else plain.values
             size = values.nbytes
             # The grid that the context gives is larger if there are gaps between the tiles, or it is the smallest.
             for pixel_bytes in (BANDS, values[0, 0].nbytes):
                 planned = context.grid_over(plain.area, pixel_bytes)
-                declared = max(declared, planned.width * planned.height * pixel_bytes)
+                declared = max(declared, max(planned.width * planned.height, MIN_PIXELS) * pixel_bytes)
         if size > (limit := cost.size_limit or SIZE_LIMIT) * declared:
             raise _Wrong(
                 f"at most {limit:g} times the {declared:,} bytes that its `output_ratio` declares, not {size:,}; "

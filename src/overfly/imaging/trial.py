@@ -20,7 +20,7 @@ from overfly.imaging.grid import KM_PER_DEG, MAX_ACROSS_KM, Bounds, grid_over, w
 from overfly.imaging.imager import Imager, PlugInProcess
 from overfly.imaging.operations import Context
 from overfly.imaging.plug_ins import KINDS, checked, limits_of
-from overfly.imaging.raster import Detections, Raster, Result, Shot
+from overfly.imaging.raster import Detections, Layers, Raster, Result, Shot
 from overfly.imaging.registry import check_signature, find_operation
 from overfly.imaging.scenes.scene import Scene
 from overfly.model import codec
@@ -82,11 +82,13 @@ def try_plug_in(op: str, sample: Raster, given: Parameters, fleet: Fleet) -> Tri
         output_mb = len(output) / 1e6
     else:
         output_mb = (result.pixels if isinstance(result, Raster) else result.values).nbytes / 1e6
+    pixel_bytes = result.values[0, 0].nbytes if isinstance(result, Layers) else None
     measured = replace(
         cost,
         mb_per_s=max(_in_two_digits(input_mb / took_s, math.floor), 0.001),
         output_ratio=_in_two_digits(output_mb / input_mb, math.ceil),
         yields=_kind_of(op, result),
+        pixel_bytes=pixel_bytes,
     )
     return Trial(measured, took_s, result, partial(imager.as_product, output))
 

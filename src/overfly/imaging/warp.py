@@ -4,10 +4,11 @@ import math
 from collections.abc import Iterator
 
 import numpy as np
+from msgspec.structs import replace
 
 from overfly.imaging.grid import Bounds, Grid
 from overfly.imaging.packed import clamp, gather, in_vectors, mix, spread
-from overfly.imaging.raster import Raster, Words, blank
+from overfly.imaging.raster import NEAR_INFRARED, Raster, Words, as_pixels, blank
 from overfly.imaging.rims import Borrowed, paint_rim
 from overfly.orbits.kernel import checked_kernel
 
@@ -28,6 +29,16 @@ def resample(source: Raster, grid: Grid) -> Words:
     if grid.is_north_up:
         paint_rim(canvas, grid, source)
     return canvas
+
+
+def thinned_for(source: Raster, grid: Grid) -> Raster:
+    """Return `source` halved until `grid` would skip none of its pixels. A small tile has very fine ones."""
+    lat = (source.area.south + source.area.north) / 2
+    while source.measure == NEAR_INFRARED and 2 * (old := source.grid).pixel_deg(lat) < grid.pixel_deg(lat):
+        if (half := old.with_shape((old.width + 1) // 2, (old.height + 1) // 2)) == old:
+            break
+        source = replace(source, pixels=as_pixels(resample(source, half)), grid=half)
+    return source
 
 
 def paint(canvas: Words, grid: Grid, source: Raster) -> Borrowed:

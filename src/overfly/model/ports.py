@@ -431,6 +431,7 @@ class PlugInCall(Struct, frozen=True):
     """The modelled size of the output."""
     product: bool
     parameters: Parameters = ()
+    pixel_m: float | None = None
 
 
 class PlugIns(Protocol):
@@ -463,6 +464,7 @@ class StepCall(Struct, frozen=True):
     booked_s: float
     """How long the plan expects the step to take."""
     parameters: Parameters = ()
+    pixel_m: float | None = None
 
 
 class StepRun(Protocol):

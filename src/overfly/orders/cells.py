@@ -29,7 +29,7 @@ from overfly.model.jobs.job import (
     Step,
 )
 from overfly.model.jobs.job_format import MAX_STEPS, MAX_VALUES, check_outline
-from overfly.orders.recipes import TILE_MB, recipe_of
+from overfly.orders.recipes import TILE_MB
 
 PITCH_DEG = 0.18
 """The distance between two rows, and at most that between two cells of a row. Cells overlap, as an order's tiles do."""
@@ -118,15 +118,18 @@ def shape_of(order: Job) -> Shape | None:
     return Shape(captures, terms.pop(), later) if is_shareable else None
 
 
-def is_coarser_from_cells(order: Job, usual_m: Mapping[str, float]) -> bool:
-    """Return whether cells would give an order fewer than the `MIN_PIXELS` that its own captures give, however small.
+def is_coarser_from_cells(shape: Shape, usual_m: Mapping[str, float]) -> bool:
+    """Return whether cells have fewer pixels of an order's ground than the `MIN_PIXELS` that its own captures give.
 
-    `usual_m` has each recipe's resolution at `TILE_MB`.
+    An order that states its resolution gets just that either way. `usual_m` has each recipe's at `TILE_MB`.
     """
-    if (shape := shape_of(order)) is None or (recipe := recipe_of(order)) is None:
+    if any(step.pixel_m for step in shape.later) or (recipe := shape.later[-2].op) not in usual_m:
         return False
     pixel_deg = usual_m[recipe] * math.sqrt(TILE_MB / shape.tile_mb) / (1000 * KM_PER_DEG)
-    return union([window_of(it) for it in shape.captures]).ground < MIN_PIXELS * pixel_deg**2
+    least_ground = min(
+        MIN_PIXELS * pixel_deg**2, (TILE_DEG - _ROUNDING_DEG) ** 2
+    )  # A cell has that many too.
+    return union([window_of(it) for it in shape.captures]).ground < least_ground
 
 
 def cells_under(shape: Shape) -> dict[Cell, Outline] | None:

@@ -15,7 +15,7 @@ discards only the cells that it has asked for itself, and no other pool uses tho
 import heapq
 import math
 from collections import deque
-from collections.abc import Awaitable, Iterable, Sequence
+from collections.abc import Awaitable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from datetime import datetime
 from functools import partial
@@ -29,7 +29,15 @@ from overfly.model.jobs.job import Job, Step
 from overfly.model.jobs.job_format import MAX_NOT_BEFORE_S
 from overfly.model.policy import PoolPolicy
 from overfly.orbits.light import start_of
-from overfly.orders.cells import Cell, Shape, cell_steps, cells_under, merging_steps, shape_of
+from overfly.orders.cells import (
+    Cell,
+    Shape,
+    cell_steps,
+    cells_under,
+    is_coarser_from_cells,
+    merging_steps,
+    shape_of,
+)
 from overfly.orders.crowds import Crowds, Wish, is_about
 
 _KEPT_S = 2 * 86_400
@@ -75,9 +83,16 @@ class _Share(NamedTuple):
 
 
 class Pool:
-    def __init__(self, policy: PoolPolicy, epoch: datetime, jobs: CellJobs, sites: Sequence[str]) -> None:
-        """`sites` are those that can merge."""
-        self._sites = deque(sites)
+    def __init__(
+        self,
+        policy: PoolPolicy,
+        epoch: datetime,
+        jobs: CellJobs,
+        sites: Sequence[str],
+        usual_m: Mapping[str, float],
+    ) -> None:
+        """`sites` are those that can merge, and `usual_m` has the fleet's resolution for each recipe."""
+        self._sites, self._usual_m = deque(sites), usual_m
         self._policy, self._epoch, self._jobs = policy, epoch, jobs
         self._crowds = Crowds(policy)
         self._open: dict[Cell, list[_Booking]] = {}
@@ -94,7 +109,7 @@ class Pool:
         Until then, it gets the same cells again, since an earlier try may have been admitted.
         A `customer`'s own orders are no crowd for it, since cells are free of fair shares.
         """
-        if (shape := shape_of(order)) is None:
+        if (shape := shape_of(order)) is None or is_coarser_from_cells(shape, self._usual_m):
             return order
         self._forget(now_s)
         start_s = start_of(order, self._epoch, placed_s)

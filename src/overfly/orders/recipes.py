@@ -102,6 +102,8 @@ class Terms(Extensible, frozen=True, kw_only=True):
     """Values for the steps' parameters, by operation and name, such as `{"ships": {"contrast": 20}}`."""
     opportunity: str | None = None
     """The `id` of an opportunity. Only its satellite then captures, and only in that overflight."""
+    pixel_m: float | None = None
+    """The resolution that was ordered, which `at_resolution` fills in together with the `tile_mb` that it takes."""
 
     def within_opportunity(self) -> "Terms":
         """Return these terms with the window and the steepest view of their `opportunity`, if they name one."""
@@ -129,12 +131,12 @@ DEFAULT_TERMS = Terms()
 
 
 def at_resolution(resolution_m: float, recipe: str, terms: Terms, usual_m: Mapping[str, float]) -> Terms:
-    """Return `terms` with the `tile_mb` that gives pixels of that size. `usual_m` has each recipe's at `TILE_MB`."""
+    """Return `terms` with pixels of that size, and the `tile_mb` for them. `usual_m` has each recipe's at `TILE_MB`."""
     if recipe not in usual_m:
         raise InputError(f"this fleet has no recipe {recipe!r}; {suggestion(recipe, usual_m)}")
     if not 0.01 <= resolution_m <= 10_000:
         raise InputError(f"a resolution must be from 0.01 to 10,000 m, not {resolution_m}")
-    return replace(terms, tile_mb=TILE_MB * (usual_m[recipe] / resolution_m) ** 2)
+    return replace(terms, tile_mb=TILE_MB * (usual_m[recipe] / resolution_m) ** 2, pixel_m=resolution_m)
 
 
 def check_parameters(recipe: str, given: _ByStep, declared: _ByStep) -> None:
@@ -177,6 +179,11 @@ def job_over(tiles: Iterable["Tile"], recipe: str, terms: Terms, each_tile: Cont
         max_cloud_percent=terms.max_cloud_percent,
         before_baseline=terms.before_baseline,
     )
+
+    def step_of(name: str, op: str, inputs: Sequence[str]) -> Step:
+        pixel_m = terms.pixel_m if op == recipe else None
+        return Step(name, op, tuple(inputs), parameters=parameters.get(op, ()), pixel_m=pixel_m)
+
     tiles = list(tiles)
     for number, (tile, baseline_s) in enumerate(zip(tiles, baselines_of(tiles, terms), strict=True)):
         size_mb = terms.tile_mb * round(tile.share, 12)
@@ -184,10 +191,10 @@ def job_over(tiles: Iterable["Tile"], recipe: str, terms: Terms, each_tile: Cont
             replace(capture, id=f"cap{number}", size_mb=size_mb, baseline_s=baseline_s, **tile._asdict())
         )
         for name, op in (*_FOR_EACH_TILE.items(), *((f"{op}-", op) for op in made.for_each_tile)):
-            steps.append(Step(f"{name}{number}", op, (steps[-1].id,), parameters=parameters.get(op, ())))
+            steps.append(step_of(f"{name}{number}", op, [steps[-1].id]))
         ends.append(steps[-1].id)
     for op in (*made.joining, DOWNLINK):
-        steps.append(Step(op, op, tuple(ends), parameters=parameters.get(op, ())))
+        steps.append(step_of(op, op, ends))
         ends = [op]
     key = new_key(recipe) if terms.key is None else terms.key
     given = terms.priority, terms.deadline_s, terms.not_before_s, terms.start, terms.if_cloudy

@@ -7,14 +7,12 @@ from operator import mul
 from statistics import median_high
 
 from overfly.imaging.camera import TILE_DEG
-from overfly.imaging.grid import KM_PER_DEG
+from overfly.imaging.grid import LONGEST_DEG_M
 from overfly.imaging.raster import BANDS
 from overfly.model.fleets.fleet import BUILT_IN_OPS, Fleet
 from overfly.orders.recipes import RECIPES, TILE_MB, recipe_named
 
-_LONGEST_DEGREE = 1.005
-"""The Earth is no sphere, so a degree is up to this many times `KM_PER_DEG`."""
-TILE_M = 1000 * KM_PER_DEG * _LONGEST_DEGREE * TILE_DEG
+TILE_M = LONGEST_DEG_M * TILE_DEG
 _SHARE_OF_STORE = 0.8
 """All the outputs of a part take at most this share of what plans may book, so it does not need an empty satellite."""
 
@@ -26,7 +24,7 @@ def resolutions_m(fleet: Fleet) -> dict[str, float]:
         if (recipe := recipe_named(name, fleet.each_tile)).ops <= fleet.ops.keys():
             # Detections have no pixels, so theirs are those of the image in which they are found.
             rasters = takewhile(lambda op: fleet.ops[op].yields != "detections", recipe.chain)
-            product_mb = TILE_MB * math.prod(fleet.ops[op].output_ratio for op in rasters)
+            product_mb = TILE_MB * math.prod(fleet.ops[op].pixel_ratio for op in rasters)
             resolutions[name] = TILE_M * math.sqrt(
                 fleet.settings.byte_scale * BANDS / max(1e6 * product_mb, 1e-9)
             )

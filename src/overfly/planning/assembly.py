@@ -127,6 +127,7 @@ def _tasks(draft: Draft, revision: int, residual: ResidualPlan | None) -> dict[s
             issued_s=issued_s,
             inputs=inputs,
             parameters=step.parameters,
+            pixel_m=step.pixel_m,
             target=Target(
                 step.lat,
                 step.lon,

@@ -20,6 +20,7 @@ from overfly.model.jobs.job_format import fingerprint, job_to_json, key_of, pars
 from overfly.model.ports import Clock
 from overfly.model.timeouts import FROZEN_WALL_S
 from overfly.orders.pool import Pool
+from overfly.orders.resolution import resolutions_m
 from overfly.runs.calls import Call, Caller, Transport
 from overfly.runs.record import Record
 from overfly.workloads.workload import Submission
@@ -64,7 +65,7 @@ class Pooling:
         self.caller = Caller(clock, transport, fleet.sites, record.cell_history, seed + 1)
         taken = {key_of(line.job) for line in workload}
         self._keys = (key for number in count(1) if (key := f"cell-{number}") not in taken)
-        self._pool = Pool(fleet.policy.pool, fleet.epoch, self, fleet.merging_sites)
+        self._pool = Pool(fleet.policy.pool, fleet.epoch, self, fleet.merging_sites, resolutions_m(fleet))
         self._placed: dict[str, _Placed] = {}
         self._turns: dict[str, Future[Answer | None]] = {}
         self._cells: dict[str, Submission] = {}

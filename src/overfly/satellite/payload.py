@@ -380,9 +380,8 @@ class Processor:
         if len(inputs) < len(task.inputs):
             return None
         product = self._owner.is_product(task)
-        call = StepCall(
-            task.output, task.op, inputs, input_mb, product, execution.start_s, booked_s, task.parameters
-        )
+        asked = task.parameters, task.pixel_m
+        call = StepCall(task.output, task.op, inputs, input_mb, product, execution.start_s, booked_s, *asked)
         execution.step = step = self._host.computer.start(call)
 
         def finish() -> None:

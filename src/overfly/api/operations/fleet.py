@@ -64,6 +64,7 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
             "resolution_m": (usual_m := resolutions_m(fleet)),
             "part_mb": parts_mb(fleet, usual_m),
             "joinable": joinable(fleet, usual_m),
+            "detectors": [op for op, cost in fleet.ops.items() if cost.yields == "detections"],
             "each_tile": fleet.each_tile,
             "parameters": {op: cost.parameters for op, cost in fleet.ops.items() if cost.parameters},
             "pool": fleet.policy.pool if fleet.can_merge else None,

@@ -192,6 +192,7 @@ async def _edited(
         "zone": None if is_offset(old.zone) and changes.get("starts") else old.zone,
         "paused": old.status == "paused",
         "width_km": old.width_km,
+        "pixel_m": None if "tile_mb" in changes else old.terms.pixel_m,
         "before_baseline": old.terms.before_baseline and "baseline_s" not in changes,
         "baseline_tiles": () if "baseline_s" in changes else old.terms.baseline_tiles,
     }

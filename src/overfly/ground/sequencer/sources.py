@@ -23,6 +23,7 @@ from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.needs import Needs, Saved
 from overfly.ground.sequencer.sharding.shards import Shards
 from overfly.ground.stream.messages import PlanStanding, WatchSources
+from overfly.imaging.extent import extent_deg_of
 from overfly.model.calls.principal import Principal
 from overfly.model.errors import InputError, Unavailable
 from overfly.model.jobs.history import JobHistory
@@ -178,14 +179,17 @@ class Sources:
 
     async def _resolved(self, step: Step, record: JobRecord, live: LiveJob | None) -> Step:
         fleet, job = self._state.fleet, live.job if live else None
-        if job is None and (fleet.has_plug_ins or step.outline):
+        if job is None:
             history = await self._registry.history(record.key)
             job = history.job if isinstance(history, JobHistory) and history.job.steps else None
         if step.outline:
             _check_outline(step, job)
         kind = kinds_of(job, fleet)[job.product] if job and fleet.has_plug_ins else None
         size_mb = record.delivery.size_mb if record.delivery else live.plan.tasks[-1].size_mb if live else 0
-        return replace(step, size_mb=size_mb, era=record.era, yields=kind or step.yields)
+        extent_deg = extent_deg_of(job) if job else None
+        return replace(
+            step, size_mb=size_mb, era=record.era, yields=kind or step.yields, extent_deg=extent_deg
+        )
 
     # While readers are under way
 

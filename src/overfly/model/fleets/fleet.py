@@ -265,6 +265,17 @@ class OpCost(Table, frozen=True):
     """Whether an order runs this detector on each tile, and not on their mosaic."""
     parameters: Annotated[dict[str, Value], Meta(description="a table of numbers, texts, true or false")] = {}
     """The plug-in's keyword arguments that a job may set, each with its default, which also fixes its type."""
+    pixel_bytes: Annotated[int, Meta(ge=1, le=256)] | None = None
+    """The size of one pixel of a plug-in's layers. The default is 4, or 4 times an `output_ratio` of over 1."""
+
+    @property
+    def bytes_per_pixel(self) -> float:
+        return self.pixel_bytes or 4 * (max(self.output_ratio, 1) if self.yields == "layers" else 1)
+
+    @property
+    def pixel_ratio(self) -> float:
+        """How many pixels a step yields for each of a raster. Detections have those in which they are found."""
+        return 1 if self.yields == "detections" else self.output_ratio * 4 / self.bytes_per_pixel
 
     def duration_s(self, output_mb: float) -> float:
         """Return how long a step takes, by these figures, that yields `output_mb` by them."""

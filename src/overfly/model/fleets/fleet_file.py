@@ -255,6 +255,8 @@ def _parse(text: str, beside: Path | str, place: str) -> Fleet:
         parameters_of(cost.parameters, f"{place}, [op], [{op}]")
         if cost.each_tile and cost.yields != "detections":
             raise InputError(f'{place}, [op], [{op}]: `each_tile` needs `yields = "detections"`; remove it')
+        if cost.pixel_bytes and cost.yields != "layers":
+            raise InputError(f'{place}, [op], [{op}]: `pixel_bytes` needs `yields = "layers"`; remove it')
     if fleet.weather and fleet.weather.grib and isinstance(beside, Path):
         if not os.path.isfile(path := beside / fleet.weather.grib):  # noqa: PTH113 (`is_file` raises on a long name)
             raise InputError(f"{place}, [weather]: `grib` names {path}, which is not a file; check the path")

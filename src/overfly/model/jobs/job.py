@@ -76,6 +76,10 @@ class Step(Extensible, frozen=True, omit_defaults=True, gc=False):
     """What a plug-in is given in place of the fleet file's defaults."""
     satellite: str = ""
     """The only satellite that may take a capture, if not any."""
+    pixel_m: float | None = None
+    """The side of the pixels that a processing step yields, or in which it finds detections, if that was ordered."""
+    extent_deg: tuple[float, float, float, float, float] | None = None
+    """The box around a `product` step's captures, and their ground in square degrees. Admission fills this in."""
 
     @property
     def source(self) -> JobId:

@@ -206,6 +206,11 @@ class _OperationJson(Table, frozen=True):
     """The ids of the steps that it reads. Later ones lie on top in a mosaic, and are the later state in a change."""
     parameters: Annotated[dict[str, object], Meta(description='an object such as {"contrast": 20}')] = {}
     """Values for any of the `parameters` that the fleet file declares for a plug-in."""
+    pixel_m: Annotated[float, Meta(ge=0.001, le=1e6)] | None = None
+    """The side of the step's pixels, or of those in which it finds detections, however small the area is.
+
+    It must be the one that the captures' sizes give. Without it, a small area gets finer pixels, so that it has 4,096.
+    """
 
     def __post_init__(self) -> None:
         if len(set(self.inputs)) < len(self.inputs):
@@ -213,6 +218,8 @@ class _OperationJson(Table, frozen=True):
             raise ValueError(f"`inputs` repeats {shown(source)}; name it once")
         if self.op == DOWNLINK and len(self.inputs) != 1:
             raise ValueError("`inputs` of a downlink must name one step, the product; join the others first")
+        if self.op in (DOWNLINK, CLOUD_MASK) and self.pixel_m is not None:
+            raise ValueError(f"{self.op} takes no `pixel_m`; give it to the step that rectifies the picture")
 
 
 def parse_job(raw: object, fleet: Fleet) -> Job:
@@ -299,9 +306,11 @@ def fingerprint(job: Job) -> str:
 
     The order of a step's inputs does count, since an operation such as change detection depends on it. Of a job that
     was ordered for dates, those count in place of the times that were worked out from them. Previews change
-    neither a job's plan nor its product, and so do not count.
+    neither a job's plan nor its product, and so do not count. Nor does a `pixel_m` that the captures' sizes fix.
     """
     steps = tuple(sorted(job.steps, key=lambda step: step.id))
+    if not job.product_steps:
+        steps = tuple(msgspec.structs.replace(it, pixel_m=None) if it.pixel_m else it for it in steps)
     form = job_to_json(msgspec.structs.replace(job, steps=steps, preview=False))
     if job.dates_s:
         form |= {"not_before_s": None, "deadline_s": None, "dates_s": list(map(float, job.dates_s))}
@@ -515,7 +524,8 @@ def _step_to_json(step: Step) -> dict[str, object]:
         return {"id": step.id, "op": step.op, "job": step.job, **({"outline": rings} if rings else {})}
     if step.op != CAPTURE:
         parameters = {"parameters": dict(step.parameters)} if step.parameters else {}
-        return {"id": step.id, "op": step.op, "inputs": list(step.inputs), **parameters}
+        pixel = {"pixel_m": float(step.pixel_m)} if step.pixel_m else {}
+        return {"id": step.id, "op": step.op, "inputs": list(step.inputs), **parameters, **pixel}
     names = (
         "lat",
         "lon",

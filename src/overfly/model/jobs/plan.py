@@ -122,6 +122,7 @@ class Task(Extensible, frozen=True, array_like=True, gc=False):
     inputs: tuple[Output, ...] = ()
     target: Target | None = None
     parameters: Parameters = ()
+    pixel_m: float | None = None
 
     @property
     def use(self) -> tuple[float, Point] | Output:

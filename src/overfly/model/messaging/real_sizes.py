@@ -24,6 +24,10 @@ WAITING_BYTES = 128_000_000
 SIZE_LIMIT = 1.25
 """How many times its declared size a plug-in's result may be, unless the fleet file says."""
 
+DETECTIONS_BYTES = 500_000
+"""However little is declared, a detector may return so much for each capture. What it finds does not shrink with the
+pixels that it is given."""
+
 _LEAST_BYTES = 16_384
 """However little is declared, a plug-in may return a small raster."""
 _LABEL_BYTES = 16_000_000
@@ -77,6 +81,9 @@ def step_bytes(fleet: Fleet, planned_mb: float) -> float:
 def check_growth(steps: Sequence[Step], sizes_mb: Mapping[str, float], fleet: Fleet) -> None:
     """Raise `InputError` if plug-ins that keep to their `size_limit` could give a step more than it may read."""
     most_bytes = {step: float(output_bytes(fleet.settings, size_mb)) for step, size_mb in sizes_mb.items()}
+    origins: dict[str, set[str]] = {}
+    for step in steps:
+        origins[step.id] = set[str]().union(*(origins[it] for it in step.inputs)) or {step.id}
     for step in (step for step in steps if step.op in fleet.ops and step.inputs):
         input_bytes, cost = sum(most_bytes[source] for source in step.inputs), fleet.ops[step.op]
         if input_bytes > (readable := step_bytes(fleet, sum(sizes_mb[source] for source in step.inputs))):
@@ -86,7 +93,8 @@ def check_growth(steps: Sequence[Step], sizes_mb: Mapping[str, float], fleet: Fl
                 "their `size_limit` and raise their `output_ratio`"
             )
         excess = 1 if step.op in BUILT_IN_OPS else cost.size_limit or SIZE_LIMIT
-        most_bytes[step.id] = excess * max(input_bytes * cost.output_ratio, _LEAST_BYTES)
+        least = DETECTIONS_BYTES * len(origins[step.id]) if cost.yields == "detections" else _LEAST_BYTES
+        most_bytes[step.id] = excess * max(input_bytes * cost.output_ratio, least)
 
 
 def job_bytes(fleet: Fleet, outputs_mb: float) -> float:

@@ -179,11 +179,7 @@ async def _serve(fleet: Fleet, connection: socket.socket) -> None:
         else:
             output = Future()
             try:
-                output.resolve(
-                    imager.compute(
-                        call.op, call.inputs, call.size_mb, product=call.product, parameters=call.parameters
-                    )
-                )
+                output.resolve(imager.run(call))
             except OverflyError as error:
                 output.fail(error)
         running[message.number] = output

@@ -2,11 +2,12 @@
 
 from datetime import timedelta
 
-from overfly.imaging.extent import MAX_EMPTY_PIXELS_OF_A_JOB, empty_pixels
+from overfly.imaging.extent import MAX_EMPTY_PIXELS_OF_A_JOB, check_pixel_sizes, empty_pixels
 from overfly.imaging.grid import MAX_EMPTY_PIXELS
+from overfly.model.errors import InputError
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.jobs.job import Job
-from overfly.model.jobs.refusals import LateBaseline, Refusal, TooManyEmptyPixels, WouldBeCoarser
+from overfly.model.jobs.refusals import BadInput, LateBaseline, Refusal, TooManyEmptyPixels, WouldBeCoarser
 from overfly.model.ports import Clock, next_turn
 
 _STEPS_PER_TURN = 64
@@ -20,6 +21,10 @@ async def refusal_unplanned(job: Job, fleet: Fleet, start_s: float, clock: Clock
         if step.baseline_s is not None and step.baseline_s > first_s:
             first = fleet.epoch + timedelta(seconds=int(first_s))
             return Refusal(LateBaseline(step.id, first, first_s))
+    try:
+        check_pixel_sizes(job, fleet)
+    except InputError as error:
+        return Refusal(BadInput(str(error)))
     empty, coarser = 0, None
     for number, pixels in enumerate(empty_pixels(job, fleet), 1):
         if pixels.own > MAX_EMPTY_PIXELS and not coarser:

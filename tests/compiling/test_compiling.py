@@ -110,6 +110,36 @@ def test_files_that_a_power_cut_has_shortened_are_made_again(project: Project) -
     assert [project.run(), project.run()] == ["23 1 1", "23 0 0"]
 
 
+def test_a_damaged_block_of_machine_code_is_never_run(project: Project) -> None:
+    project.run()
+    [path] = project.cache.glob("*/total-*/*.nbc")
+    code = path.read_bytes()
+    start = code.index(b"\x7fELF") + 64  # The file still unpickles.
+    path.write_bytes(code[:start] + bytes(512) + code[start + 512 :])
+    assert [project.run(), project.run()] == ["23 1 0", "23 0 0"]
+
+
+def test_a_kernel_whose_files_can_be_neither_read_nor_deleted_is_compiled(project: Project) -> None:
+    project.run()
+    [path] = project.cache.glob("*/total-*/*.nbc")
+    path.unlink()
+    path.mkdir()
+    assert project.run() == "23 1 0"
+
+
+def test_tidying_deletes_only_what_the_cache_has_written(project: Project) -> None:
+    project.run()
+    [used] = (root := project.cache / "kernels").glob("total-*")
+    others = {root / "spk/planets.bsp", root / "numba/their.nbc", used / "notes.txt"}
+    for path in others:
+        path.parent.mkdir(exist_ok=True)
+        path.touch()
+    for folder in root.iterdir():
+        os.utime(folder, (0, 0))
+    project.run("from overfly.compiling import cache; cache.drop_unused()")
+    assert set(root.rglob("*")) == others | {path.parent for path in others}
+
+
 def test_a_full_disk_stops_no_kernel(project: Project) -> None:
     no_room = "import resource\nresource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))"
     assert project.run("import numba" + "\n" + no_room + CALL) == "23 1 1"

@@ -2,11 +2,15 @@
 
 Nothing in a folder is ever out of date, so all of a user's installations share the cache. Numba writes each file under
 another name and then renames it, so a process that is killed leaves nothing that another could load.
+
+Numba neither syncs its files nor gives them a checksum, and damaged machine code crashes whoever runs it, or changes
+answers. So each file has a *seal* beside it: an empty file that is named by its SHA-256. No file is loaded without.
 """
 
 import fcntl
+import hashlib
 import os
-import shutil
+import re
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -21,6 +25,8 @@ from overfly.processes.cache import cache_folder
 _PATIENCE_WALL_S = 120
 """How long a process waits for another to compile a kernel, before it does so too. The other may be paused."""
 _KEPT_UNUSED_WALL_S = 30 * 86400
+_OWN_FOLDER = re.compile(r".+-[0-9a-f]{32}")
+_OWN_FILES = "*.nb[ic]", "*.nb[ic].tmp.*", "*.seal"
 
 
 @cache
@@ -38,11 +44,16 @@ def root() -> Path | None:
 
 
 def drop_unused() -> None:
-    """Delete the machine code that nothing has loaded for a month, such as that of earlier releases."""
+    """Delete the machine code that nothing has loaded for a month, such as that of earlier releases.
+
+    The user may have named a folder that has other things too. Those stay.
+    """
     for folder in place.iterdir() if (place := root()) else ():
         with suppress(OSError):
-            if folder.stat().st_mtime < time.time() - _KEPT_UNUSED_WALL_S:
-                shutil.rmtree(folder)
+            is_own = _OWN_FOLDER.fullmatch(folder.name) and not folder.is_symlink()
+            if is_own and folder.stat().st_mtime < time.time() - _KEPT_UNUSED_WALL_S:
+                Entry(folder).empty()
+                folder.rmdir()
 
 
 class Entry:
@@ -54,13 +65,25 @@ class Entry:
         self._folder = folder
 
     def filled_bytes(self) -> int:
+        """Return the size of the machine code, or 0 unless every file matches its seal."""
         try:
-            return sum(path.stat().st_size for path in self._folder.glob("*.nbc"))
+            is_sound = all(seal.exists() for seal in self._seals())
+            return sum(path.stat().st_size for path in self._folder.glob("*.nbc")) if is_sound else 0
         except OSError:
             return 0
 
-    def empty(self) -> None:
+    def seal(self) -> None:
+        """Vouch for the files, which numba has just written."""
+        with suppress(OSError):
+            for seal in self._seals():
+                seal.touch()
+
+    def _seals(self) -> Iterator[Path]:
         for path in self._folder.glob("*.nb[ic]"):
+            yield self._folder / f"{hashlib.sha256(path.read_bytes()).hexdigest()}.seal"
+
+    def empty(self) -> None:
+        for path in [path for pattern in _OWN_FILES for path in self._folder.glob(pattern)]:
             path.unlink(missing_ok=True)
 
     @contextmanager

@@ -7,6 +7,7 @@ from functools import cached_property
 from typing import Any
 
 from numba import types
+from numba.core.caching import NullCache
 from numba.core.compiler_lock import global_compiler_lock
 from numba.core.errors import NumbaError
 from numba.core.registry import CPUDispatcher
@@ -30,7 +31,7 @@ class Cached(CPUDispatcher):  # type: ignore[misc]
             return None
         named: NamedTuples = {}
         arguments = [describe(kind, named) for kind in signature]
-        facts = self._digest, arguments, named, self.targetctx.codegen().magic_tuple()
+        facts = self._digest, arguments, named, self.targetctx.codegen().magic_tuple(), "sealed"
         return cache.Entry(root / f"{self.__name__}-{hashlib.sha256(repr(facts).encode()).hexdigest()[:32]}")
 
     def compile(self, sig: Signature) -> Any:
@@ -39,15 +40,23 @@ class Cached(CPUDispatcher):  # type: ignore[misc]
                 return super().compile(sig)
             with suppress(OSError):
                 held.enter_context(entry.turn())
-            entry.attach(self)
+            misses = self.stats.cache_misses.total()
             try:
-                return super().compile(sig)
+                if not entry.filled_bytes():
+                    entry.empty()
+                entry.attach(self)
+                entry_point = super().compile(sig)
             except NumbaError:
                 raise
             except Exception:
-                # If the kernel is compiled, it could not be saved, as on a full disk. If not, its files are damaged.
-                entry.empty()
+                # The kernel could not be saved, as on a full disk, or its files can be neither loaded nor deleted.
+                self._cache = NullCache()
+                with suppress(OSError):
+                    entry.empty()
                 return super().compile(sig)
+            if self.stats.cache_misses.total() > misses:
+                entry.seal()
+            return entry_point
 
 
 class Kernel(Cached):

@@ -7,6 +7,8 @@ from pathlib import Path
 
 import pytest
 from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509 import ExtendedKeyUsageOID
 
 from overfly.model.errors import InputError
 from overfly.model.events.sites import CertificateTaken, CertificateUnusable
@@ -96,3 +98,22 @@ def test_a_renewal_is_taken_up_and_bad_files_are_told_of_once_and_change_nothing
     assert isinstance(server.look(now), CertificateTaken)
     assert is_trusted(server, "new.example.net", authority.root)
     assert "expired" in [server.look(now + timedelta(days=2)) for _ in range(2)][1].reason
+
+
+def test_a_certificate_that_no_client_accepts_is_refused(tmp_path: Path) -> None:
+    now = datetime.now(UTC)
+    with pytest.raises(InputError, match=r"CN=Intermediate in .* has expired"):
+        PublicAuthority(tmp_path, (-9, -2)).issue(PUBLIC).check(now)
+    authority = PublicAuthority(tmp_path)
+    with pytest.raises(InputError, match="is not for servers"):
+        authority.issue(PUBLIC, usage=ExtendedKeyUsageOID.CLIENT_AUTH).check(now)
+    with pytest.raises(InputError, match="TLS does not accept"):
+        authority.issue(PUBLIC, curve=ec.SECP256K1).context()
+
+
+def test_an_expired_authority_that_clients_do_not_need_is_no_fault(tmp_path: Path) -> None:
+    own = PublicAuthority(tmp_path, (-9, -2)).issue(PUBLIC)
+    old = b"".join(own.chain.read_bytes().partition(b"-----END CERTIFICATE-----\n")[2:])
+    own = PublicAuthority(tmp_path).issue(PUBLIC, curve=ec.SECP384R1, usage=ExtendedKeyUsageOID.SERVER_AUTH)
+    own.chain.write_bytes(own.chain.read_bytes() + old)
+    assert own.check(datetime.now(UTC)) and own.context()

@@ -13,6 +13,7 @@ from pathlib import Path
 from cryptography import x509
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
+from cryptography.x509.oid import ExtendedKeyUsageOID
 from msgspec import Struct
 
 from overfly.model.errors import InputError
@@ -35,7 +36,7 @@ class OwnCertificate(Struct, frozen=True):
         """Return the certificate, or raise `InputError` if clients could not be served under it."""
         chain, key = _read(self.chain, "--api-cert"), _read(self.key, "--api-key")
         try:
-            certificate, *_ = x509.load_pem_x509_certificates(chain)
+            certificate, *authorities = x509.load_pem_x509_certificates(chain)
             public_key, names = certificate.public_key(), _names_in(certificate)
         except (ValueError, UnsupportedAlgorithm, x509.InvalidVersion, x509.DuplicateExtension):
             raise InputError(f"--api-cert: {self.chain} is no certificate in PEM format; name one") from None
@@ -54,19 +55,68 @@ class OwnCertificate(Struct, frozen=True):
             )
         if not names:
             raise InputError(f"--api-cert: {self.chain} names no host; get one with a subjectAltName")
+        if not _is_for_servers(certificate):
+            raise InputError(
+                f"--api-cert: {self.chain} is not for servers; get one with the usage serverAuth"
+            )
         if now > (until := certificate.not_valid_after_utc):
             raise InputError(f"--api-cert: {self.chain} expired on {until:%Y-%m-%d %H:%M} UTC; renew it")
         if now < (since := certificate.not_valid_before_utc):
             raise InputError(
                 f"--api-cert: {self.chain} holds only from {since:%Y-%m-%d %H:%M} UTC; check this host's clock"
             )
+        if lapsed := _lapsed_authority(certificate, authorities, now):
+            raise InputError(
+                f"--api-cert: the authority {lapsed.subject.rfc4514_string()} in {self.chain} has expired or does not "
+                f"hold yet ({lapsed.not_valid_before_utc:%Y-%m-%d} to {lapsed.not_valid_after_utc:%Y-%m-%d}); "
+                "get the present chain from its issuer"
+            )
         return certificate
 
     def context(self) -> ssl.SSLContext:
         try:
-            return context_for_clients(self.chain, self.key)
+            _shake_hands(context := context_for_clients(self.chain, self.key))
         except OSError as error:
-            raise InputError(f"--api-cert: TLS does not accept {self.chain} ({error}); get another") from None
+            raise InputError(
+                f"--api-cert: TLS does not accept {self.chain} ({error}); get another, with a key of RSA or P-256"
+            ) from None
+        return context
+
+
+def _shake_hands(context: ssl.SSLContext) -> None:
+    """Make a handshake in memory, or raise `ssl.SSLError`. OpenSSL loads keys with which TLS 1.3 cannot sign."""
+    anybody = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    anybody.check_hostname, anybody.verify_mode = False, ssl.CERT_NONE
+    up, down = ssl.MemoryBIO(), ssl.MemoryBIO()
+    client, server = anybody.wrap_bio(down, up), context.wrap_bio(up, down, server_side=True)
+    for end in 3 * (client, server):
+        with suppress(ssl.SSLWantReadError):
+            end.do_handshake()
+
+
+def _is_for_servers(certificate: x509.Certificate) -> bool:
+    try:
+        usages = certificate.extensions.get_extension_for_class(x509.ExtendedKeyUsage).value
+    except x509.ExtensionNotFound:
+        return True
+    return ExtendedKeyUsageOID.SERVER_AUTH in usages
+
+
+def _lapsed_authority(
+    certificate: x509.Certificate, authorities: list[x509.Certificate], now: datetime
+) -> x509.Certificate | None:
+    """Return an authority on the way to the root that clients need, and that does not hold at `now`.
+
+    They have the roots themselves, so those do not count, even where an older root has signed one.
+    """
+    issuers = [one for one in authorities if one.subject == certificate.issuer != one.issuer]
+    for issuer in issuers:
+        if issuer.not_valid_before_utc <= now <= issuer.not_valid_after_utc:
+            return _lapsed_authority(issuer, [one for one in authorities if one not in issuers], now)
+    roots = ssl.create_default_context().get_ca_certs(binary_form=True) if issuers else []
+    return next(
+        (one for one in issuers if not any(one.subject.public_bytes() in root for root in roots)), None
+    )
 
 
 def _read(path: Path, option: str) -> bytes:

@@ -1,7 +1,17 @@
-import aiohttp
-import pytest
-from msgspec.structs import replace
+import asyncio
+import gc
+import weakref
+from contextlib import suppress
 
+import aiohttp
+import numpy as np
+import pytest
+import uvloop
+from msgspec.structs import replace
+from starlette.types import Message
+
+from overfly.api.guards.revocable import AnswerEnded
+from overfly.api.products.downloads import send_product
 from overfly.model.jobs.job import Answer, Delivery, JobRecord, Parts
 from tests.api.test_api import RECORD, EchoService, with_api
 
@@ -72,3 +82,43 @@ def test_a_large_product_without_bytes_is_sent_as_it_is() -> None:
             assert (response.status, await response.read()) == (200, b"")
 
     with_api(scenario)
+
+
+@pytest.mark.parametrize("count", [0, 2], ids=["whole", "large"])
+@pytest.mark.parametrize("ending", ["head", "revoked", "hung up"])
+def test_a_download_that_ends_early_frees_its_part_without_the_garbage_collector(
+    ending: str, count: int
+) -> None:
+    size_bytes, read, sent, left = 8 << 20, list[weakref.ref[object]](), list[str](), asyncio.Event()
+
+    async def part(_: int) -> memoryview:
+        read.append(weakref.ref(data := np.zeros(size_bytes, np.uint8)))
+        return memoryview(data)
+
+    async def receive() -> Message:
+        await left.wait()
+        return {"type": "http.disconnect"}
+
+    async def send(message: Message) -> None:
+        sent.append(message["type"])
+        if len(sent) == (1 if ending == "head" else 3):
+            if ending != "hung up":
+                raise AnswerEnded
+            left.set()
+
+    async def download() -> None:
+        delivery = Delivery("cap", {}, "abc", 1, Parts(count, count * size_bytes) if count else None)
+        with suppress(AnswerEnded):
+            await (await send_product(part, delivery, {}))({"type": "http"}, receive, send)
+
+    async def scenario() -> None:
+        await download()
+        for _ in range(10):
+            await asyncio.sleep(0)
+        assert [part() is None for part in read] == [True] and len(sent) < 8
+
+    gc.disable()
+    try:
+        uvloop.run(scenario())
+    finally:
+        gc.enable()

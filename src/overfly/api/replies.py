@@ -1,5 +1,6 @@
 """Decodes a request's key and body, and turns the job service's answers into HTTP responses."""
 
+import asyncio
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from itertools import accumulate
@@ -10,7 +11,7 @@ from fastapi import Request, Response
 from starlette.exceptions import HTTPException
 from starlette.requests import ClientDisconnect
 from starlette.responses import StreamingResponse
-from starlette.types import Message, Send
+from starlette.types import Message, Receive, Scope, Send
 
 from overfly.model.errors import InputError, NotFound, Outdated, Refused, Unavailable
 from overfly.model.inputs.decoding import UNDECODABLE
@@ -38,6 +39,25 @@ class BreakableStream(StreamingResponse):
     async def stream_response(self, send: Send) -> None:
         with suppress(Unavailable):
             await super().stream_response(send)
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        """Send in the caller's own task, until the client leaves.
+
+        Starlette's task group would leave a cycle of references behind an early end. That would keep a product's whole
+        part in memory until the garbage collector runs, which goes by objects and not by bytes.
+        """
+
+        async def stop_once_left() -> None:
+            await self.listen_for_disconnect(receive)
+            sending.reschedule(0)
+
+        with suppress(TimeoutError):
+            async with asyncio.timeout(None) as sending:
+                listening = asyncio.create_task(stop_once_left())
+                try:
+                    await self.stream_response(send)
+                finally:
+                    listening.cancel()
 
 
 def too_large(most_bytes: int) -> str:

@@ -5,13 +5,14 @@ import json
 from collections.abc import AsyncIterator
 
 import pytest
+from msgspec.structs import replace
 from starlette.exceptions import HTTPException
 from starlette.types import Message
 
 from overfly.api.jobs import changes
 from overfly.api.jobs.changes import _Batch, _Feed
 from overfly.api.jobs.cursors import Cursors
-from overfly.api.replies import BreakableStream
+from overfly.api.replies import PART_BYTES, BreakableStream
 from overfly.ground.network.calls import UNSURE
 from overfly.model.calls.listing import Change, Changes
 from overfly.model.calls.principal import FIRST_OPERATOR, Principal
@@ -165,3 +166,16 @@ def test_a_member_of_a_team_hears_of_its_jobs_and_of_their_own_earlier_ones() ->
         assert (await hers)[:3] == [1, 3, 4]
 
     asyncio.run(scenario())
+
+
+def test_large_records_go_out_whole_and_in_small_parts() -> None:
+    async def parts() -> list[bytes]:
+        feed, start = _Feed(service, Cursors(bytes(32))), _Batch(0, 0, True, [])
+        return [part async for part in feed.watch(start, FIRST_OPERATOR, None, follows=False)]
+
+    service, reason = Service(), "x" * 300_000
+    for owner in "abc":
+        service.write(owner)
+    service.log = [replace(change, job=replace(change.job, reason=reason)) for change in service.log]
+    sent = asyncio.run(parts())
+    assert max(map(len, sent)) <= PART_BYTES and b"".join(sent).count(reason.encode()) == 3

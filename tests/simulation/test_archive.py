@@ -319,3 +319,22 @@ def test_whoever_joins_a_team_keeps_their_earlier_jobs_and_no_mate_gains_them(tm
     assert at_desk(stage, site, "list_jobs", Query(owner="ada"), mate).code == 403
     for call in "status", "product", "delete_product":
         assert [at_desk(stage, site, call, "hers", who).code for who in (mate, member)] == [403, 200]
+
+
+def test_lists_and_changes_are_bounded_in_bytes_and_omit_nothing(tmp_path: Path, monkeypatch: Any) -> None:
+    monkeypatch.setattr(catalogue, "CHANGES_BYTES", 1)
+    monkeypatch.setattr(catalogue, "PAGE_BYTES", 1)
+    stage = Stage(tmp_path, *(chain(key, size_mb=100, not_before_s=20_000) for key in "abc"), gap_s=100)
+    stage.run(600)
+    site = stage.leader()
+    answers, pages = [at_desk(stage, site, "changes", 0)], [at_desk(stage, site, "list_jobs", Query())]
+    while answers[-1].more:
+        answers.append(at_desk(stage, site, "changes", answers[-1].cursor))
+    while pages[-1].next:
+        pages.append(at_desk(stage, site, "list_jobs", Query(after=pages[-1].next)))
+    assert [[it.job.key for it in answer.changes] for answer in answers if answer.changes] == [
+        ["a"],
+        ["b"],
+        ["c"],
+    ]
+    assert [[job.key for job in page.jobs] for page in pages] == [["c"], ["b"], ["a"]]

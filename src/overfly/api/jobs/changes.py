@@ -9,7 +9,7 @@
 - Changes that were written in one commit share a cursor, and only the last of them has it as its id. The others have
   the cursor before it, so a watcher that is cut off among them gets them all again.
 - However many clients watch, the site reads and encodes each change once, and wakes only those who may see it. A
-  watcher that falls behind makes its own reads until it has caught up, so nothing is queued for it.
+  watcher that falls behind makes its own reads until it has caught up, so it holds one read at most.
 - A stream ends when the site cannot read the records, and in any case after a few minutes. `access.guard` ends it if
   its token is revoked. One that is to end once it has caught up breaks off then, so that it cannot pass for whole.
 """
@@ -17,7 +17,7 @@
 import asyncio
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable, Iterator
 from dataclasses import dataclass
 from itertools import pairwise
 from typing import Annotated, NamedTuple
@@ -30,7 +30,7 @@ from overfly.aio.bridge import awaited
 from overfly.aio.duties import start_duty
 from overfly.api.guards.access import OBSERVERS_TOO, holder_of
 from overfly.api.jobs.cursors import Cursors
-from overfly.api.replies import STREAM_HEADERS, BreakableStream, refuse_other_parameters, respond
+from overfly.api.replies import PART_BYTES, STREAM_HEADERS, BreakableStream, refuse_other_parameters, respond
 from overfly.ground.service.jobs import JobService
 from overfly.model.calls.listing import Change, Changes
 from overfly.model.calls.principal import FIRST_OPERATOR, Principal
@@ -92,14 +92,15 @@ class _Feed:
                 for change, job in batch.events
                 if change.cursor > cursor and who.may_see(change.job) and key in (None, change.job.key)
             ]
-            events = b"".join(
+            events = (
                 id_of(at - 1 if at == next_at else at) + b"event: job\ndata: %b\n\n" % job
                 for (at, job), (next_at, _) in pairwise([*shown, (0, b"")])
             )
             cursor = max(cursor, batch.cursor)
-            if events or now_s > said_s + KEEP_ALIVE_WALL_S:
+            if shown or now_s > said_s + KEEP_ALIVE_WALL_S:
                 said_s = now_s
-                yield events or id_of(cursor) + b"\n"
+                for part in _in_parts(events if shown else [id_of(cursor) + b"\n"]):
+                    yield part
             if not (follows or batch.more):
                 yield id_of(cursor) + b"\n"
                 return
@@ -146,6 +147,17 @@ class _Feed:
             theirs.sort(key=lambda event: event[0].cursor)
             if theirs or batch.more or now_s > audience.until_s:
                 self._waiting.pop(owners).news.set_result(batch._replace(after=audience.after, events=theirs))
+
+
+def _in_parts(events: Iterable[bytes]) -> Iterator[bytes]:
+    """Join events into parts of a bounded size. Each process on a slow watcher's way holds copies of one part."""
+    waiting = bytearray()
+    for event in events:
+        waiting += event
+        while len(waiting) > PART_BYTES:
+            yield bytes(waiting[:PART_BYTES])
+            del waiting[:PART_BYTES]
+    yield bytes(waiting)
 
 
 def change_routes(service: JobService, cursors: Cursors) -> APIRouter:

@@ -5,7 +5,7 @@
 - A change's *cursor* follows from the revision of its write. Revisions rise over the whole store and are the same at
   every site, so a watcher can continue at any site, and never sees a job move backward.
 - Changes that were written in one commit share a cursor, so an answer has all of them or none.
-- An answer scans a bounded number of jobs, because it shares an event loop with ground control.
+- An answer has a bounded number of jobs and of bytes, because it shares an event loop with ground control.
 """
 
 import heapq
@@ -16,13 +16,16 @@ from itertools import islice, takewhile
 from overfly.ground.records.archive import Archive
 from overfly.ground.records.schema import HEAD, JOBS_AND_HEAD, TOMBSTONE, Head, decode_record, head_of
 from overfly.model.calls.listing import Change, Changes, Page, Query, place_at, place_of
+from overfly.model.codec import encode
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future, spawn
 from overfly.model.jobs.expiry import DELETED, Horizon
 from overfly.model.jobs.job import UNDER_WAY, JobRecord
-from overfly.model.ports import Entry, Records
+from overfly.model.ports import PAGE_BYTES, Entry, Records
 
 MAX_SCANNED = 2000
+CHANGES_BYTES = 1_000_000
+"""An answer of changes ends once its records come to this size, since each lagging watcher holds one."""
 
 
 class Catalogue:
@@ -45,18 +48,19 @@ class Catalogue:
     async def page(self, query: Query, owners: Collection[str | None]) -> Page:
         """List the jobs of `owners`, in which None stands for everybody."""
         await self._refreshed()
-        jobs: list[JobRecord] = []
+        jobs, size_bytes = list[JobRecord](), 0
         after, oldest = max(query.after, place_at(query.until_s)), place_at(query.since_s) + "/"
         for scanned, (place, record) in enumerate(self._newest_first(query, owners, after)):
             if place > oldest:
                 break
             if place != after:  # A job that has just been archived is in both the mirror and the archive.
-                if len(jobs) == query.limit or scanned >= MAX_SCANNED:
+                if len(jobs) == query.limit or scanned >= MAX_SCANNED or size_bytes >= PAGE_BYTES:
                     return Page(tuple(jobs), after, self._cursor)
                 after = place
                 if query.admits(record) and not self._head.horizon.covers_job(record):
                     tombstone = self._tombstones.get(record.key)
                     jobs.append(tombstone.job if tombstone else self._head.horizon.shown(record))
+                    size_bytes += len(encode(record))
         return Page(tuple(jobs), None, self._cursor)
 
     async def changes(self, after: int | None) -> Changes:
@@ -72,12 +76,14 @@ class Catalogue:
         old = await self._archive.ended_after(after, self._segments)
         changes = heapq.merge(old, *recent, key=lambda change: change.cursor)
         until = old[-1].cursor if old else cursor
-        some: list[Change] = []
+        some, size_bytes = list[Change](), 0
         for change in changes:
             if change.cursor > until:
                 break
             some.append(Change(change.cursor, self._shown(change.job, horizon)))
-            if len(some) == MAX_SCANNED:
+            if (size_bytes := size_bytes + len(encode(change.job))) >= CHANGES_BYTES or len(
+                some
+            ) == MAX_SCANNED:
                 until = change.cursor
         return Changes(tuple(some), max(after, until), until < cursor, horizon.products_s, horizon.spared)
 

@@ -6,10 +6,11 @@ from typing import Any
 
 import pytest
 
+from overfly.ground.sequencer.admission import limits
 from overfly.ground.sequencer.admission.fair_share import Share
 from overfly.ground.sequencer.admission.usage import Usage
 from overfly.ground.sequencer.live_jobs import LiveJobs
-from overfly.model.calls.principal import FIRST_OPERATOR, Principal, Quota
+from overfly.model.calls.principal import DEFAULT_QUOTA, FIRST_OPERATOR, Principal, Quota
 from overfly.model.future import Future
 from overfly.model.jobs.job import Answer, Quote
 from overfly.model.jobs.plan import PlanRequest
@@ -211,6 +212,20 @@ def test_a_flood_waits_for_the_planners_behind_a_modest_analysts_job(tmp_path: P
     assert outcomes([future.result() for future in flood if future.done])[409] <= 4
     turned_away = [answer for answer in stage.hear(flood) if answer.limit == "queue"]
     assert len(turned_away) >= 60 and {answer.code for answer in turned_away} == {503}
+
+
+def test_large_jobs_use_up_a_quota_by_their_size(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(limits, "BYTES_PER_JOB", 1)  # The default quota then has 10 kB.
+    stage, names = Services(tmp_path), [name.ljust(256, "\U0001f30d") for name in "ab"]
+    steps = (names[0], "capture"), (names[1], "cloud_mask", names[0])
+    large = [job(f"large{i}", *steps, size_mb=100, not_before_s=20_000) for i in range(6)]
+    bo = Principal("bo", "analyst", DEFAULT_QUOTA)
+    answers = stage.submit(bo, large)
+    assert outcomes(answers) == {201: 3, "jobs": 3}
+    assert all("in the job records" in answer.reason for answer in answers if answer.limit)
+    assert outcomes(stage.submit(ADA, later("a", 6))) == {201: 6}
+    stage.hear(stage.send(bo, [answer.record.key for answer in answers if answer.record], "cancel"))
+    assert outcomes(stage.submit(bo, later("b", 6))) == {201: 6}
 
 
 def test_floods_of_dry_runs_leave_room_for_other_peoples(tmp_path: Path) -> None:

@@ -8,12 +8,15 @@ from collections.abc import Callable
 
 from overfly.ground.sequencer.admission.fair_share import FairShare
 from overfly.ground.sequencer.admission.usage import Usage
-from overfly.model.calls.principal import Principal, Quota
+from overfly.model.calls.principal import DEFAULT_QUOTA, Principal, Quota
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.jobs.job import Job, Limit
 from overfly.model.ports import SiteHost
 from overfly.model.shares import Share
 from overfly.orbits.sky import Sky
+
+BYTES_PER_JOB = 10_000
+"""How large an analyst's jobs may be on average, at the default quota or a higher one. That is about 30 steps."""
 
 
 class OverLimit(Exception):
@@ -54,6 +57,7 @@ class AnalystLimits:
         name, usage = who.owner, supposed() if supposed else self._usage
         shares = FairShare(self._fleet, usage, self._sky) if supposed else self._fair_share
         _check_quota(name, quota, usage.data_of(job) / 1000, usage.jobs[name], usage.data_mb[name] / 1000)
+        _check_size(name, quota, usage.record_bytes[name])
         if who.is_expedited:
             return
         if quota.has_share_of_storage and not shares.has_storage_for(name):
@@ -72,6 +76,16 @@ class AnalystLimits:
                     ". An operator can lift the share for an urgent order" if job.priority == "urgent" else ""
                 ),
             )
+
+
+def _check_size(name: str, quota: Quota, held_bytes: int) -> None:
+    if held_bytes >= (most_bytes := BYTES_PER_JOB * max(quota.jobs, DEFAULT_QUOTA.jobs)):
+        raise OverLimit(
+            "jobs",
+            f"over quota: your token's jobs under way may take {most_bytes / 1e6:,.0f} MB in the job records, and "
+            "have reached that. Wait for one to end, cancel one, use fewer steps or shorter names, or ask an "
+            f"operator for `overfly token quota {name} --jobs N` with more than {most_bytes // BYTES_PER_JOB}",
+        )
 
 
 def _check_quota(name: str, quota: Quota, more_gb: float, jobs: int, held_gb: float) -> None:

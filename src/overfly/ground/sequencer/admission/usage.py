@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from overfly.model import codec
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.jobs.job import Job, JobRecord
 from overfly.model.jobs.job_format import peak_data_mb
@@ -24,6 +25,8 @@ PROCESSORS, CROSSLINKS, ANTENNAS = POOLS = range(3)
 """The kinds of resource whose time is added up over the whole fleet."""
 _POOL_OF = {tl.COMPUTE: PROCESSORS, tl.TRANSMIT: CROSSLINKS}
 _BIN_S = 60
+_STEP_BYTES = 200
+"""About how much a step adds to its job's plan, beside its own text."""
 
 _Seconds = dict[int, int]
 """The time that is reserved, by the bin's number times the number of pools, plus the pool."""
@@ -42,6 +45,12 @@ class _Capture(NamedTuple):
     end_s: int
     job: str
     owner: str
+
+
+class _Counted(NamedTuple):
+    owner: str
+    data_mb: int
+    record_bytes: int
 
 
 class _Reserved(NamedTuple):
@@ -64,8 +73,10 @@ class Usage:
         """A satellite's ground radio follows its terminals. Its time measures the use of the stations' antennas."""
         self.jobs, self.data_mb = Counter[str](), Counter[str]()
         """By owner: how many jobs count against the quota, and their data."""
+        self.record_bytes = Counter[str]()
+        """By owner: the size of those jobs themselves. Every site keeps several copies of each in memory."""
         self.all_data_mb = 0
-        self._counted: dict[str, tuple[str, int]] = {}
+        self._counted: dict[str, _Counted] = {}
         self._reserved: dict[str, _Reserved] = {}
         self._untallied: dict[str, tuple[str, Plan]] = {}
         """The inherited plans whose reservations are not in the sums yet, each with its owner."""
@@ -84,18 +95,20 @@ class Usage:
     def count(self, owner: str, job: Job) -> None:
         """Count a job against its owner's quota, unless it is counted already."""
         if job.key not in self._counted:
-            self._counted[job.key] = owner, (data_mb := self.data_of(job))
-            self.jobs[owner] += 1
-            self.data_mb[owner] += data_mb
-            self.all_data_mb += data_mb
+            size_bytes = len(codec.encode(job)) + _STEP_BYTES * len(job.steps)
+            counted = self._counted[job.key] = _Counted(owner, self.data_of(job), size_bytes)
+            self._add_job(counted, 1)
 
     def discount(self, key: str) -> None:
         """Stop counting a job against its owner's quota, since it has ended or was not admitted."""
         if key in self._counted:
-            owner, data_mb = self._counted.pop(key)
-            self.jobs[owner] -= 1
-            self.data_mb[owner] -= data_mb
-            self.all_data_mb -= data_mb
+            self._add_job(self._counted.pop(key), -1)
+
+    def _add_job(self, job: _Counted, sign: int) -> None:
+        self.jobs[job.owner] += sign
+        self.data_mb[job.owner] += sign * job.data_mb
+        self.record_bytes[job.owner] += sign * job.record_bytes
+        self.all_data_mb += sign * job.data_mb
 
     def follow(self, record: JobRecord, job: Job, plan: Plan, *, is_inherited: bool = False) -> None:
         """Count a job's latest plan, in place of its last. An ended job keeps its reservations until it is closed.
@@ -237,12 +250,10 @@ class SupposedUsage(Usage):
 
     def count_all_but(self, ended: Container[str]) -> None:
         """Count the real jobs and the supposed ones against the quotas, but for those that will have `ended`."""
-        self.jobs, self.data_mb = Counter(), Counter()
-        for key, (owner, data_mb) in (self._real._counted | self._counted).items():
+        self.jobs, self.data_mb, self.record_bytes, self.all_data_mb = Counter(), Counter(), Counter(), 0
+        for key, job in (self._real._counted | self._counted).items():
             if key not in ended:
-                self.jobs[owner] += 1
-                self.data_mb[owner] += data_mb
-        self.all_data_mb = self.data_mb.total()
+                self._add_job(job, 1)
 
     def has_reserved(self, owner: str) -> bool:
         return super().has_reserved(owner) or self._real.has_reserved(owner)

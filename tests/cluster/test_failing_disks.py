@@ -85,3 +85,16 @@ def test_a_node_starts_again_though_the_logs_the_meters_and_the_clock_have_been_
         eventually(lambda: events(data, "started")[before:], fleet.launcher)
         eventually((data / "meters" / "a-000").exists, fleet.launcher)
         goes_on_without_a_crash(fleet, data)
+
+
+def test_the_logs_say_how_each_killed_process_has_ended(tmp_path: Path) -> None:
+    data = tmp_path / "data"
+    with up(path := three_site_fleet(tmp_path), data) as fleet:
+        world = load_fleet(path)
+        satellite, site = world.satellites[0].name, world.sites[-1]
+        [node] = [process for process in survivors(family(fleet.launcher)) if process.name() == satellite]
+        node.kill()
+        api_process(fleet, site).kill()
+        for name, who in ((satellite, satellite), (site, "The API process")):
+            log, said = data / f"logs/{name}.log", f"{who} was killed by SIGKILL"
+            eventually(lambda log=log, said=said: said in log.read_text(), fleet.launcher)

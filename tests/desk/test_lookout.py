@@ -1,8 +1,10 @@
 """The search for opportunities, and the orders that name one."""
 
+import asyncio
 from datetime import timedelta
 from pathlib import Path
 from typing import Any
+from unittest.mock import AsyncMock, Mock
 
 import httpx
 import numpy as np
@@ -10,10 +12,11 @@ import pytest
 import shapely
 from msgspec.structs import replace
 
-from overfly.desk.lookout import Circumstances, Search
-from overfly.model.errors import InputError
+from overfly.desk.lookout import Circumstances, Lookout, Search
+from overfly.model.errors import InputError, Unavailable
 from overfly.model.fleets.almanac import Almanac, FleetVersion
 from overfly.model.fleets.fleet import Fleet
+from overfly.model.future import Future
 from overfly.model.jobs.job import CAPTURE
 from overfly.model.jobs.plan import Plan
 from overfly.model.operations.outage import PlannedOutage
@@ -159,3 +162,17 @@ async def test_an_order_keeps_to_its_opportunity_and_a_standing_one_names_none()
     named = NamedOverflight.of(ID).window
     assert {(it.satellite, it.window, it.max_off_nadir_deg) for it in captures} == {("a-007", named, 20)}
     assert world.books.get(Order, "o").terms.window == named
+
+
+def test_a_search_that_cannot_read_the_records_fails_alone() -> None:
+    async def scenario() -> None:
+        records = Mock(**{f"{call}.return_value": read for call in ("get", "get_many", "scan", "changed")})
+        searching = Lookout(fleet, records).search([PORT], OpportunityRequest(), fleet.epoch, "", AsyncMock())
+        request = asyncio.create_task(searching)
+        await asyncio.sleep(0)
+        read.fail(Unavailable("no majority"))  # The desk's reader of the records does this.
+        with pytest.raises(Unavailable):
+            await request
+
+    fleet, read = small(), Future[None]()
+    asyncio.run(scenario())

@@ -3,12 +3,16 @@
 Each request has its own connection, so a slow client holds up only its own response. The site believes what a
 message says about whose token the request had. So it reads nothing until the kernel has confirmed that the caller is
 in the site's own process group.
+
+A request keeps its connection until the site has finished with it, even if its client has gone, and a batch has many.
+So these connections have a share of the open files of their own. That bounds the files at both ends.
 """
 
 import asyncio
 import os
 import socket
 import struct
+import sys
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, closing
@@ -18,6 +22,8 @@ from typing import TypedDict
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from overfly.aio.rpc import Channel
+from overfly.aio.waiting import in_time
+from overfly.api.containment import failing_alone
 from overfly.api.guards.fair_starts import FairStarts
 from overfly.api.guards.tries import LEFT
 from overfly.api.guards.waiting import HAS_LEFT, HEARS, IS_WAITING
@@ -26,8 +32,14 @@ from overfly.ground.network.calls import UNSURE
 from overfly.model.calls.principal import Principal
 from overfly.model.future import Future
 from overfly.model.jobs.rehearsal import Rehearsed
-from overfly.model.timeouts import LEADER_WALL_S, POLL_WALL_S
+from overfly.model.timeouts import LEADER_WALL_S, POLL_WALL_S, SILENT_WALL_S
+from overfly.security.connections import within_files
 
+SITE_FILES, DESK_FILES = 1 / 4, 1 / 8
+"""The shares of a process's files for its requests to the site, and for those to the desk or from it.
+
+The first is more than all clients' connections have, so their streams of changes cannot take it all.
+"""
 _DISCONNECT = "http.disconnect"
 _STARTED = "overfly.started"
 """The type of the site's first message, which says that it has read the head of the request."""
@@ -74,17 +86,21 @@ class _Relayed(TypedDict, total=False):
     rehearsed: Rehearsed | None
 
 
-def relay_to(path: Path) -> ASGIApp:
+def relay_to(path: Path, share_of_files: float = SITE_FILES) -> ASGIApp:
     """Return the ASGI app with which the API process forwards each request to the site's Unix socket at `path`."""
-    starts = FairStarts()
+    starts, files = FairStarts(), asyncio.Semaphore(within_files(sys.maxsize, share_of_files))
 
     async def relay_in_turn(scope: Scope, receive: Receive, send: Send) -> None:
         scope["relayed_wall_s"] = time.monotonic()
         note_start = await starts.wait(scope["holder"].name if "holder" in scope else "")
-        try:
+        with ExitStack() as held:
+            held.callback(note_start)
+            try:
+                await in_time(files.acquire(), SILENT_WALL_S)
+            except TimeoutError:
+                return await respond(UNSURE)(scope, receive, send)
+            held.callback(files.release)
             await relay(scope, receive, send, note_start)
-        finally:
-            note_start()
 
     async def relay(scope: Scope, receive: Receive, send: Send, note_start: Callable[[], None]) -> None:
         try:
@@ -128,6 +144,7 @@ async def answer_relayed(
     api: ASGIApp, listener: socket.socket, on_bug: Callable[[Exception], None]
 ) -> asyncio.Server:
     """Start the site's server on `listener`, which answers the requests that the API process relays with `api`."""
+    api = failing_alone(api, on_bug)
 
     async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         unread: asyncio.Queue[Message] = asyncio.Queue()
@@ -171,10 +188,7 @@ async def answer_relayed(
                 # A request that the site has left unread for longer counts as given up, since its client's goodbye may
                 # be lost.
                 was_fresh = time.monotonic() - scope.get("relayed_wall_s", 0) <= LEADER_WALL_S
-                try:
-                    await api({**scope, IS_WAITING: is_waiting, LEFT: left}, receive, send)
-                except Exception as error:
-                    on_bug(error)
+                await api({**scope, IS_WAITING: is_waiting, LEFT: left}, receive, send)
             # The API process disconnects first. Closing on a body that is still arriving could lose the response.
             await send({"type": _END})
             await listening

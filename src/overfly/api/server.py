@@ -23,6 +23,7 @@ from uvicorn._types import ASGI3Application
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol, RequestResponseCycle
 from uvicorn.server import ServerState
 
+from overfly.api.containment import failing_alone
 from overfly.api.guards.access import ON_TOKEN, STAPI
 from overfly.api.guards.waiting import HAS_LEFT, HEARS, IS_WAITING, Line
 from overfly.api.replies import BODY_BYTES, PART_BYTES, in_parts, too_large
@@ -59,11 +60,9 @@ async def serve(
     tls: ssl.SSLContext | None = None,
 ) -> None:
     """Serve `api` until cancelled."""
-    loop, state = asyncio.get_running_loop(), ServerState()
+    loop, state, api = asyncio.get_running_loop(), ServerState(), failing_alone(api, on_bug)
     anonymous = ConnectionLimit(within_files(MAX_ANONYMOUS, 1 / 8))
-    holders = ConnectionLimit(
-        within_files(MAX_WITH_TOKENS, 1 / 5)
-    )  # Each may take a second file, to the site.
+    holders = ConnectionLimit(within_files(MAX_WITH_TOKENS, 1 / 5))  # `relay.py` has the other shares.
     config = uvicorn.Config(
         api,
         interface="asgi3",
@@ -83,18 +82,15 @@ async def serve(
                 holders.add(sock, name)
 
         async def answer(scope: Scope, receive: Receive, send: Send) -> None:
-            try:
-                line = connection.line_of(sock, scope)
-                more = {
-                    "scheme": _scheme_of(scope),
-                    ON_TOKEN: on_token,
-                    IS_WAITING: line.is_waiting,
-                    HAS_LEFT: line.has_left,
-                    HEARS: line.hears,
-                }
-                await api({**scope, **more}, receive, partial(connection.send_in_parts, send))
-            except Exception as error:
-                on_bug(error)
+            line = connection.line_of(sock, scope)
+            more = {
+                "scheme": _scheme_of(scope),
+                ON_TOKEN: on_token,
+                IS_WAITING: line.is_waiting,
+                HAS_LEFT: line.has_left,
+                HEARS: line.hears,
+            }
+            await api({**scope, **more}, receive, partial(connection.send_in_parts, send))
 
         connection = _Connection(config, state, answer)
         try:

@@ -21,7 +21,6 @@ from overfly.ground.sequencer.operators.forecasts import read_forecast
 from overfly.model.errors import InputError, Unavailable
 from overfly.model.fleets.almanac import Almanac
 from overfly.model.fleets.fleet import Fleet
-from overfly.model.future import spawn
 from overfly.model.jobs.job import CAPTURE, Step
 from overfly.model.jobs.job_format import MAX_NOT_BEFORE_S
 from overfly.model.operations.cloud_forecast import CloudForecast
@@ -71,7 +70,7 @@ class Lookout:
     ) -> Opportunities:
         """Search for the token's holder `by`, who has one search under way at a time."""
         async with self._turn_of[by]:
-            known = await awaited(spawn(self._read((now - self._fleet.epoch).total_seconds())))
+            known = await awaited(self._read((now - self._fleet.epoch).total_seconds()))
             if self._sky is None or self._sky[0] != known.almanac.stamp:
                 self._sky = known.almanac.stamp, Sky(known.almanac.roster(self._fleet), known.almanac)
             search = Search(self._fleet, self._sky[1], known, tiles, asked)

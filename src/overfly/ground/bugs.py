@@ -8,6 +8,8 @@ alone pays for it.
 import traceback
 
 from overfly.model.codec import Extensible
+from overfly.model.events.event import Log
+from overfly.model.events.failures import InternalError
 
 FRAMES_LOGGED = 8
 """How many of an exception's innermost frames are logged."""
@@ -27,6 +29,11 @@ class Bug(Extensible, frozen=True):
     def reason(self) -> str:
         """What a client is told of a job that has failed for it."""
         return f"ground control could not follow it, for an error in Overfly itself ({self.name})"
+
+
+def report_bug(log: Log, site: str, error: Exception) -> None:
+    """Log a bug that a request has met."""
+    log(InternalError([site], [], Bug.of(error).detail))
 
 
 class RemoteBug(Exception):

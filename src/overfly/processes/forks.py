@@ -6,6 +6,7 @@ import signal
 import sys
 import traceback
 from collections.abc import Callable
+from contextlib import suppress
 
 _PR_SET_PDEATHSIG = 1
 _PR_SET_NAME = 15
@@ -42,6 +43,12 @@ def how_it_ended(code: int) -> str:
         return f"ended with code {code}"
     names = {known.value: known.name for known in signal.Signals}
     return f"was killed by {names.get(-code, 'a real-time signal')} (signal {-code})"
+
+
+def say(line: str) -> None:
+    """Write a line to this process's log, unless that fails, as on a full disk."""
+    with suppress(OSError):
+        print(line, file=sys.stderr, flush=True)
 
 
 def set_title(title: str) -> None:

@@ -138,3 +138,19 @@ def test_the_room_of_deleted_rows_counts_as_spare_until_the_disk_itself_is_nearl
         disk.delete("a", key)
     assert spare_bytes(20_000_000, 900_000, disk.reusable_bytes()) > 190_000
     assert spare_bytes(20_000_000, 400_000, 10**9) < 0
+
+
+def test_a_file_that_cannot_be_deleted_stops_neither_a_sync_nor_a_start(
+    tmp_path: Path, capsys: pytest.CaptureFixture[str]
+) -> None:
+    disk = SqliteDisk(tmp_path)
+    disk.put("a", "k", b"", bytes(LARGE_BYTES + 1))
+    disk.sync()
+    [file] = (tmp_path / "blobs").iterdir()
+    file.unlink()
+    file.mkdir()  # It can now be neither read nor unlinked, as with a bad inode.
+    disk.put("a", "k", b"", b"good")
+    disk.sync()
+    disk.close()
+    assert SqliteDisk(tmp_path).get("a", "k") == b"good"
+    assert capsys.readouterr().err.count(f"{file} is no longer needed") == 2

@@ -26,7 +26,6 @@ from overfly.ground.network.calls import TOKENS_CHANGED
 from overfly.model.calls.preconditions import Precondition
 from overfly.model.calls.principal import DEFAULT_QUOTA, Principal, QuotaChange
 from overfly.model.errors import InputError, Unavailable
-from overfly.model.future import spawn
 from overfly.model.inputs.fields import convert
 from overfly.security.rejections import Rejections
 from overfly.security.tokens import FRESH_WALL_S, Tokens
@@ -203,7 +202,7 @@ def _terms_of(request: Request) -> tuple[Principal, Callable[[], Awaitable[bool]
     """Return who asks for a change to the tokens, how to tell that they still wait, and the versions that it is for."""
     return (
         holder_of(request),
-        lambda: awaited(spawn(waiting_for(request)())),
+        lambda: awaited(waiting_for(request)()),
         precondition_of(request, "/v1/tokens"),
     )
 

@@ -17,7 +17,7 @@ from overfly.ground.service.jobs import JobService
 from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.events.jobs import DeskAnswered, DeskAsks
-from overfly.model.future import Future, spawn
+from overfly.model.future import Future
 from overfly.model.jobs.job import Answer
 from overfly.model.jobs.job_format import key_of
 
@@ -59,16 +59,14 @@ def job_routes(service: JobService) -> APIRouter:
         if request.scope.get(SENDS_ITSELF) and (where := service.whereabouts(record)):
             return Response(codec.encode(where), media_type=WHEREABOUTS)
         if (index := request.scope.get(ONE_PART)) is not None:
-            part = await awaited(spawn(service.part(record, index)))
+            part = await awaited(service.part(record, index))
             return (
                 respond(UNSURE) if part is None else Response(part, headers={"ETag": f'"{delivery.sha256}"'})
             )
         try:
-            return await send_product(
-                lambda i: awaited(spawn(service.part(record, i))), delivery, request.headers
-            )
+            return await send_product(lambda i: awaited(service.part(record, i)), delivery, request.headers)
         except Unavailable:
-            return respond(await awaited(spawn(service.why_no_product(record))))
+            return respond(await awaited(service.why_no_product(record)))
 
     @routes.get("/v1/jobs/{key}/history")
     async def history(

@@ -9,7 +9,6 @@ from overfly.api.monitoring.latency import latency_routes
 from overfly.api.monitoring.metrics import Metrics
 from overfly.api.replies import as_json
 from overfly.ground.site import SiteCore
-from overfly.model.future import spawn
 
 
 def monitoring_routes(site: SiteCore, metrics: Metrics) -> APIRouter:
@@ -31,7 +30,7 @@ def monitoring_routes(site: SiteCore, metrics: Metrics) -> APIRouter:
     @routes.get("/readyz")
     async def ready() -> Response:
         """Check that the site serves, and holds all that it should. Either answer says how far a repair has come."""
-        reason = await awaited(spawn(site.why_not_ready()))
+        reason = await awaited(site.why_not_ready())
         verdict = {"reason": reason} if reason else {"status": "ready"}
         return as_json(503 if reason else 200, {**verdict, "repair": site.scrubber.progress()})
 

@@ -31,7 +31,6 @@ from overfly.model.calls.backup import ArchiveDigest, BackupTaken, SavedJob, Sna
 from overfly.model.calls.listing import Change
 from overfly.model.errors import Unavailable
 from overfly.model.fleets.numbering import Numbering
-from overfly.model.future import spawn
 from overfly.model.jobs.job import Answer
 from overfly.model.operations.outage import PlannedOutage
 from overfly.security.tokens import Upgrade, hashes_in, no_upgrade
@@ -43,17 +42,17 @@ def backup_routes(site: SiteCore, fleet_id: str = "", upgrade: Upgrade = no_upgr
     @routes.get("")
     async def snapshot() -> Response:
         """Get the job records at one moment, with the planned outages and the hashes of the tokens."""
-        return await awaited(spawn(_answer(_snapshot(site, fleet_id, upgrade))))
+        return await awaited(_answer(_snapshot(site, fleet_id, upgrade)))
 
     @routes.get("/segments/{number}")
     async def segment(number: int) -> Response:
         """Get the jobs in one segment of the archive, counted from 1."""
-        return await awaited(spawn(_answer(_segment(site, number))))
+        return await awaited(_answer(_segment(site, number)))
 
     @routes.get("/digests/{count}")
     async def digest(count: int) -> Response:
         """Get the digest of the archive's first so many segments, by which an increment knows its earlier backup."""
-        return await awaited(spawn(_answer(_digest(site, count))))
+        return await awaited(_answer(_digest(site, count)))
 
     @routes.post("/taken")
     async def taken(request: Request) -> Response:

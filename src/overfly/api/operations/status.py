@@ -8,7 +8,6 @@ from overfly.aio.bridge import awaited
 from overfly.api.guards.access import OBSERVERS_TOO
 from overfly.api.replies import as_json, refuse_other_parameters
 from overfly.ground.site import SiteCore
-from overfly.model.future import spawn
 from overfly.model.operations.latency import DEFAULT_SPAN_S
 
 
@@ -35,6 +34,6 @@ def status_routes(site: SiteCore) -> APIRouter:
         refuse_other_parameters(request, ("span_s", "until_s", "outages"))
         end_s = site.host.now() if until_s is None else until_s
         extract = site.status.extract(max(0, end_s - span_s), end_s, with_outages=outages)
-        return as_json(200, await awaited(spawn(extract)))
+        return as_json(200, await awaited(extract))
 
     return routes

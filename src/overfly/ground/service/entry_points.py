@@ -5,7 +5,7 @@ from typing import ParamSpec, TypeVar
 
 from overfly.ground.network.calls import UNSURE
 from overfly.model.errors import InputError, Unavailable
-from overfly.model.future import Future, spawn
+from overfly.model.future import Future, attempt
 from overfly.model.jobs.job import Answer
 
 P = ParamSpec("P")
@@ -15,7 +15,7 @@ T = TypeVar("T")
 def answered(call: Callable[P, Awaitable[T]]) -> Callable[P, Future[T | Answer]]:
     """Decorate a coroutine function so that calling it starts it and returns a future.
 
-    `Unavailable` becomes an `Answer` with code 503, and `InputError` one with code 422.
+    `Unavailable` becomes an `Answer` with code 503, and `InputError` one with code 422. Others fail the future.
     """
 
     async def answer(*args: P.args, **kwargs: P.kwargs) -> T | Answer:
@@ -26,4 +26,4 @@ def answered(call: Callable[P, Awaitable[T]]) -> Callable[P, Future[T | Answer]]
         except InputError as error:
             return Answer(422, reason=str(error))
 
-    return lambda *args, **kwargs: spawn(answer(*args, **kwargs))
+    return lambda *args, **kwargs: attempt(answer(*args, **kwargs))

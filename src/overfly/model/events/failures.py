@@ -297,7 +297,7 @@ class WrongFleet(WithReason, tag="fleet_changed"):
 
 
 class InternalError(Failure):
-    """A bug has been met in the handling of this job."""
+    """A bug has been met in the handling of this job, or of one request."""
 
     level = "error"
     detail: str

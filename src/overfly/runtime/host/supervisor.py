@@ -25,6 +25,7 @@ from overfly.model.events.failures import CannotStart, CannotWrite, Damaged, Wit
 from overfly.model.fleets.almanac import FIRST_DIGEST, Almanac
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.timeouts import FROZEN_WALL_S, HUNG_WALL_S, ROUND_WALL_S, SAMPLE_WALL_S
+from overfly.processes.forks import how_it_ended, say
 from overfly.runtime.clock import NOTICE_WALL_S, MissionClock
 from overfly.runtime.durable import read_if_readable
 from overfly.runtime.joiners import HostVersions
@@ -174,7 +175,7 @@ class Supervisor:
 
     def alarm(self, kind: type[WithReason], about: list[str], reason: str) -> None:
         """Tell the operator of a failure that no node can report."""
-        _say(reason)
+        say(reason)
         if (record := self.deployment.folders.record) is not None:
             line = kind(about, [], reason).line()
             OperatorLog(record / OPERATOR_LOG, "_supervisor", self.clock.now).append(*line)
@@ -256,7 +257,7 @@ class Supervisor:
     async def _follow_fork_server(self) -> None:
         while report := await self._channel.receive():
             if isinstance(report, Compiling):
-                _say(report.progress)
+                say(report.progress)
                 continue
             child = self._children[report.name]
             if isinstance(report, Started):
@@ -277,7 +278,12 @@ class Supervisor:
         raise self._failure(_FORK_SERVER, "ended")
 
     def _explain(self, report: Exited) -> None:
-        """Raise the alarm for a node that a disk has ended, but not again while its restarts end likewise."""
+        """Log how a process has ended, since one that was killed could not say so itself.
+
+        Raise the alarm for a node that a disk has ended, but not again while its restarts end likewise.
+        """
+        with contextlib.suppress(OSError), self.deployment.folders.log(report.name).open("a") as log:
+            log.write(f"{report.name} {how_it_ended(report.code)} at {self.clock.now():.1f} s.\n")
         child = self._children[report.name]
         lasted = time.monotonic() - child.started_wall_s > FROZEN_WALL_S
         if (
@@ -395,11 +401,6 @@ class Supervisor:
         log = self.deployment.folders.log(name)
         lines = (read_if_readable(log) or b"").decode(errors="replace").splitlines()
         return OverflyError(f"{name} {what}; see {log}" + (f", which ends: {lines[-1]}" if lines else ""))
-
-
-def _say(line: str) -> None:
-    with contextlib.suppress(OSError):
-        print(line, file=sys.stderr, flush=True)
 
 
 class _Over(Exception):

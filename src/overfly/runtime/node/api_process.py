@@ -12,7 +12,7 @@ import os
 import socket
 import time
 import traceback
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from functools import partial
 from pathlib import Path
 from typing import NoReturn
@@ -23,6 +23,7 @@ from overfly.api.monitoring.deliveries import Deliveries
 from overfly.api.monitoring.latency import with_latency
 from overfly.api.operations.loss import with_acceptance
 from overfly.api.products.direct import with_direct_downloads
+from overfly.ground.bugs import report_bug
 from overfly.ground.records.archive import count_in, record_in
 from overfly.ground.records.loss import Remains, records_after_loss, records_without_witness, remains_in
 from overfly.ground.records.schema import HEAD, LEADER, Head, digest_key, head_of
@@ -69,6 +70,7 @@ async def run_api_process(
     folder, reject = deployment.folders.node(name), Rejections(site.log)
     identity = Identity(deployment.credentials, name, reject)
     cut = LinkFaults(deployment.folders.link_faults, deployment.fleet).cut
+    now = MissionClock.open(deployment.folders.clock).now
     stations = WitnessStations(deployment, name, identity)
     member = Member(
         name,
@@ -80,7 +82,7 @@ async def run_api_process(
         cut=cut,
         identity=identity,
         witnesses=stations.witnesses,
-        after_loss=_after_loss(deployment, name, folder),
+        after_loss=_after_loss(deployment, name, folder, now),
         owner=deployment.owner,
         is_writer=lambda state: (entry := state.get(LEADER)) is not None and entry.value == name.encode(),
     )
@@ -102,9 +104,7 @@ async def run_api_process(
     parts = ProductParts(folder, member.exchange.open_for_parts, partial(cut, name))
     member.exchange.on_parts = parts.serve
     behind = with_desk(with_direct_downloads(relay_to(relay), parts.read), desk.app if desk else None)
-    behind = with_latency(
-        behind, Deliveries(records, partial(read_data, folder)), partial(_now_s, deployment)
-    )
+    behind = with_latency(behind, Deliveries(records, partial(read_data, folder)), now)
     behind = with_acceptance(behind, member.loss, member.accept_loss, member.refusal)
     tokens = Tokens(
         records,
@@ -113,7 +113,6 @@ async def run_api_process(
         peek=records.peek,
         upgrade=token_upgrade,
     )
-    now = partial(_now_s, deployment)
     # A fleet with TLS takes sessions too, since a proxy may offer it to clients over plain HTTP.
     run = name_of_run(deployment.session_key, deployment.loopback_key or deployment.secret)
     front = make_front(
@@ -132,7 +131,7 @@ async def run_api_process(
     own, address = deployment.api_certificate, deployment.layout.hosts[name]
     certificates = ApiCertificates(identity, own, address) if own else None
     tls = certificates.context if certificates else identity.for_clients() if deployment.tls else None
-    api = serve(front, listener, crash, tls)
+    api = serve(front, listener, partial(report_bug, site.log, name), tls)
     try:
         await asyncio.gather(
             member.run(),
@@ -146,13 +145,7 @@ async def run_api_process(
         crash(error)
 
 
-def _now_s(deployment: Deployment) -> float:
-    return MissionClock.open(deployment.folders.clock).now()
-
-
-def _after_loss(deployment: Deployment, name: str, folder: Path) -> AfterLoss:
-    now = partial(_now_s, deployment)
-
+def _after_loss(deployment: Deployment, name: str, folder: Path, now: Callable[[], float]) -> AfterLoss:
     def mend(old: Mapping[str, bytes], sent: Mapping[str, bytes]) -> Mended:
         remains = {site: codec.decode(encoded, Remains) for site, encoded in sent.items()}
         try:

@@ -10,7 +10,7 @@ import os
 import socket
 import subprocess
 import sys
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import uvloop
@@ -18,11 +18,12 @@ import uvloop
 from overfly.aio.duties import start_duty
 from overfly.aio.rpc import BlockingChannel, Message
 from overfly.api import relay_to
+from overfly.api.relay import DESK_FILES
 from overfly.model import codec
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.ports import Records
 from overfly.model.timeouts import SILENT_WALL_S
-from overfly.processes.forks import how_it_ended, set_title
+from overfly.processes.forks import how_it_ended, say, set_title
 from overfly.processes.memory_file import memory_file
 from overfly.processes.spawn import spawn
 from overfly.runtime.layout import Deployment
@@ -48,10 +49,20 @@ class DeskProcess:
         path = relay.with_name("desk")
         # This outlives each desk, so that requests wait for one that is starting.
         self._listener = socket.create_server(str(path), family=socket.AF_UNIX, backlog=socket.SOMAXCONN)
-        self.app = relay_to(path)
+        self.app = relay_to(path, DESK_FILES)
 
     async def run(self, records: Records) -> None:
         while True:
+            try:
+                ending = how_it_ended(await self._run_one(records))
+            except OSError as error:
+                ending = f"could not run ({error})"
+            say(f"The order desk {ending}, and is started again.")
+            await asyncio.sleep(SILENT_WALL_S)
+
+    async def _run_one(self, records: Records) -> int:
+        """Start a desk, serve it the records until it ends, and return its exit code."""
+        with ExitStack() as held:
             ours, theirs = socket.socketpair()
             # The fleet goes in a file, since it may be more than the socket holds.
             with theirs, os.fdopen(memory_file("fleet"), "w+b") as fleet:
@@ -60,17 +71,13 @@ class DeskProcess:
                 socket.send_fds(ours, [b"\0"], [self._listener.fileno(), fleet.fileno()])
                 BlockingChannel[None](ours, None).send(self._start)
                 process = spawn(_run_desk, stdin=theirs.fileno())
+            held.callback(process.kill)
             streams = await asyncio.open_unix_connection(sock=ours)
-            watch = start_duty(_kill_if_frozen(process))
+            held.callback(streams[1].close)
+            held.callback(start_duty(_kill_if_frozen(process)).cancel)
             with suppress(EOFError):
                 await RecordsServer(streams).run(records)
-            watch.cancel()
-            streams[1].close()
-            process.kill()
-            ending = how_it_ended(await asyncio.to_thread(process.wait))
-            with suppress(OSError):
-                print(f"The order desk {ending}, and is started again.", file=sys.stderr, flush=True)
-            await asyncio.sleep(SILENT_WALL_S)
+        return await asyncio.to_thread(process.wait)
 
 
 async def _kill_if_frozen(process: "subprocess.Popen[bytes]") -> None:
@@ -107,7 +114,7 @@ def _run_desk() -> None:
 
     async def run() -> None:
         records = RecordsProxy(await asyncio.open_unix_connection(sock=connection))
-        ground = GroundControl(relay_to(Path(start.relay)))
+        ground = GroundControl(relay_to(Path(start.relay), DESK_FILES))
         desk = Desk(
             start.site,
             Books(records),

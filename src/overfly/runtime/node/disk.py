@@ -35,6 +35,7 @@ import numpy as np
 from overfly.dtn.packs import extents_in
 from overfly.model.errors import Unavailable, Unreadable
 from overfly.model.inventory import Damaged, Inventory, KeyRange, Row
+from overfly.processes.forks import say
 from overfly.runtime.durable import read_if_readable, sync_folder, write_durably
 from overfly.runtime.node.bad_sectors import HAS_ROOM, READ_AGAIN, read_again, stop_waiting
 from overfly.runtime.node.database import (
@@ -390,7 +391,15 @@ class SqliteDisk:
 
     def _unlink(self, files: list[str]) -> None:
         for file in files:
-            (self._files / file).unlink(missing_ok=True)
+            _drop(self._files / file)
+
+
+def _drop(path: Path) -> None:
+    """Delete a file that no row names. One that cannot be, as with a bad inode, costs only its room."""
+    try:
+        path.unlink(missing_ok=True)
+    except OSError as error:
+        say(f"{path} is no longer needed, but cannot be deleted ({error.strerror}). Check the file system.")
 
 
 class _StructureCheck:
@@ -450,7 +459,7 @@ def _finish_opening(folder: Path, new_prefix: str) -> None:
     with os.scandir(folder / BLOBS) as entries:
         for name in (entry.name for entry in entries if not entry.name.startswith(new_prefix)):
             if named.searchsorted(hash(name)) == named.searchsorted(hash(name), "right"):
-                (folder / BLOBS / name).unlink(missing_ok=True)
+                _drop(folder / BLOBS / name)
 
 
 def is_sound(folder: Path) -> bool:

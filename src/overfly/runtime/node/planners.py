@@ -41,7 +41,7 @@ from overfly.model.jobs.refusals import Obstacle, Refusal
 from overfly.model.operations.cloud_forecast import CloudForecast
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, FROZEN_WALL_S, HUNG_WALL_S, STUCK_WALL_S
 from overfly.planning.moves import Proposer
-from overfly.processes.forks import fork
+from overfly.processes.forks import fork, how_it_ended, say
 from overfly.runtime.node.frozen import until_frozen, used_ticks
 from overfly.runtime.node.planner_messages import (
     Apply,
@@ -97,13 +97,17 @@ def start_fork_server(
 
     def serve() -> None:
         ours.close()
+        titles: dict[int, str] = {}
         while (order := socket.recv_fds(theirs, 1, 1))[1]:
             (title, work), descriptors = kinds[order[0]], order[1]
             with socket.socket(fileno=descriptors[0]) as connection:
-                fork(title, partial(work, connection))
+                titles[fork(title, partial(work, connection))] = title
             with contextlib.suppress(ChildProcessError):  # Even the newest child may have ended by now.
                 while (ended := os.waitpid(-1, os.WNOHANG))[0]:
-                    if os.waitstatus_to_exitcode(ended[1]) == -signal.SIGBUS:
+                    title, code = titles.pop(ended[0]), os.waitstatus_to_exitcode(ended[1])
+                    if code:
+                        say(f"Process {ended[0]} ({title}) {how_it_ended(code)}.")
+                    if code == -signal.SIGBUS:
                         with contextlib.suppress(OSError):
                             planner.discard_damaged_contacts()
 

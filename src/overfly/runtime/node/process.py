@@ -29,6 +29,7 @@ from overfly.api.operations.routes import operator_routes
 from overfly.api.products.previews import preview_routes
 from overfly.contacts.notices import RESTORED, NoticeFile
 from overfly.contacts.plan import ContactPlan
+from overfly.ground.bugs import report_bug
 from overfly.ground.network.inbox import Inbox
 from overfly.ground.site import SiteCore, site_core, station_core
 from overfly.ground.station import StationCore
@@ -37,7 +38,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.events.event import ignore
 from overfly.model.timeouts import ROUND_WALL_S, STUCK_WALL_S
 from overfly.planning.moves import Proposer
-from overfly.processes.forks import fork
+from overfly.processes.forks import fork, how_it_ended, say
 from overfly.runtime.clock import hold_sigcont
 from overfly.runtime.etcd.copies import RECORDS_FOLDER, note_first_start
 from overfly.runtime.etcd.links import make_socket_folder, watch_sockets
@@ -195,6 +196,7 @@ class NodeProcess:
             await proxy.run(host.log)
         except EOFError:
             code = psutil.Process(self._api_pid).wait(STUCK_WALL_S)
+            say(f"The API process {how_it_ended(int(code or 0))}.")
             if code == DISK_ERROR:
                 os._exit(code)
             if code == -signal.SIGBUS:
@@ -257,7 +259,8 @@ class NodeProcess:
         routes = operator_routes(core, self._contacts, metrics)
         backups = backup_routes(core, self._deployment.fleet_id, token_upgrade)
         api = make_api(core.service, tokens, backups, preview_routes(core.previews), *routes)
-        self._api = await answer_relayed(with_right_clock(api, core.membership), relay, host.crash)
+        on_bug = partial(report_bug, host.log, self._name)
+        self._api = await answer_relayed(with_right_clock(api, core.membership), relay, on_bug)
 
     async def _live(self, host: ProcessHost, core: SatelliteCore | StationCore) -> None:
         await self._start(host, core)

@@ -18,7 +18,7 @@ import shutil
 import sqlite3
 import zlib
 from collections.abc import Iterable, Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from itertools import islice
 from pathlib import Path
 
@@ -79,7 +79,7 @@ def salvage(folder: Path, finding: str, storage_mb: float = math.inf, cluster: s
     """
     aside = folder / SET_ASIDE
     shutil.rmtree(aside, ignore_errors=True)
-    (aside / BLOBS).mkdir(mode=0o700, parents=True)
+    (aside / BLOBS).mkdir(mode=0o700, parents=True, exist_ok=True)  # A bad inode may have stayed.
     _take_over(folder)
     drop_unfinished_remains(folder)
     holes = copy_database(folder, aside)
@@ -97,12 +97,13 @@ def salvage(folder: Path, finding: str, storage_mb: float = math.inf, cluster: s
         if holes:
             keep_remains(folder, aside, Notes(holes, taken))
     for name in unnamed:
-        (folder / BLOBS / name).replace(aside / BLOBS / name)
+        with suppress(OSError):
+            (folder / BLOBS / name).replace(aside / BLOBS / name)
     for remains in gone_through:
         if remains.notes.holes or remains.notes.waiting_mb:
             remains.save()
         else:
-            shutil.rmtree(remains.folder)
+            shutil.rmtree(remains.folder, ignore_errors=True)
     forget_failed_starts(folder)
     (folder / DAMAGE_FOUND).unlink(missing_ok=True)
 

@@ -1,0 +1,17 @@
+# An update of the orbits said that nothing was new
+
+**Mechanism.** Changes of the fleet. **Harm.** Wrong answer.
+
+**Found by** independent testing of ground control at its limits (model-run).
+
+**How it showed.** With 3,000 live jobs, `overfly orbits update` made version 2 and printed that nothing in the file was new. Its dry run got no answer in a minute.
+
+**Cause.** After the commit, the leader held every live plan against the new orbits, under the mutex of all operators' changes. That took longer than the site waits, and nothing was kept.
+The next try began the dry run again, or found the orbits known.
+
+**Fix.** The review runs outside the mutex, and belongs to the change and not to a try. A try that cannot have the answer is told whether the change is made, and to ask again.
+The site keeps the review, so it outlasts the term that a change of nodes ends. A change or a schedule whose turn comes after its site has given up is dropped. See [slow answers](../slow-answers.md).
+
+**Test.** `test_a_slow_review_of_new_orbits_answers_a_later_try` and the three tests after it in `tests/simulation/test_slow_answers.py`.
+
+**Cost.** None. If the leader is lost between the commit and the answer, the next try still hears that nothing is new, as after any lost answer.

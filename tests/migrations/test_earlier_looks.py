@@ -1,12 +1,15 @@
 """The records of a job that carried earlier looks, as format 7 stored them, still open."""
 
+import pytest
+
 from overfly.model import codec
 from overfly.model.jobs.history import JobHistory
 from overfly.model.jobs.job import JobRecord
-from overfly.model.jobs.job_format import job_to_json
+from overfly.model.jobs.job_format import has_fingerprint, job_to_json
 from overfly.model.jobs.plan import Target
+from overfly.orders.areas import Tile
 from overfly.orders.baselines import tiles_in
-from overfly.orders.recipes import Terms
+from overfly.orders.recipes import Terms, job_over
 
 SIGHT = {
     "lat": 51.0,
@@ -46,3 +49,16 @@ def test_a_planned_capture_with_earlier_looks_keeps_its_baseline_and_its_terms()
     target = codec.decode(stored([51.0, 4.0, 99.0, [], 9.0, BASELINES, 20.0, [51.1, 4.0], EARLIER]), Target)
     assert (target.baseline_s, target.before_baseline, target.max_off_nadir_deg) == (9, False, 20)
     assert target.aim == (51.1, 4) and target in {codec.decode(codec.encode(target), Target)}
+
+
+@pytest.mark.parametrize(
+    ("baseline_s", "stored"),
+    [(None, "70a72e6339df2dafab59a3604d08e3b8"), (9.0, "fd2b3400952d1fdd68ea50b9d0700230")],
+)
+def test_a_plain_change_is_the_same_job_as_when_its_captures_listed_no_earlier_looks(
+    baseline_s: float | None, stored: str
+) -> None:
+    """Release 0.3.0 has given these fingerprints."""
+    terms = Terms(key="harbour", baseline_s=baseline_s)
+    assert has_fingerprint(job_over([Tile(51, 4)], "change", terms), stored)
+    assert not has_fingerprint(job_over([Tile(51, 5)], "change", terms), stored)

@@ -5,12 +5,12 @@ from msgspec import UNSET, UnsetType
 from overfly.model.calls.principal import Principal
 from overfly.model.events.jobs import Cancelled, Delivered, Failed
 from overfly.model.jobs.job import Answer, Job, JobRecord
-from overfly.model.jobs.job_format import fingerprint
+from overfly.model.jobs.job_format import has_fingerprint
 
 
 def answer_repeat(record: JobRecord, job: Job, who: Principal) -> Answer:
     """Answer a submission whose key is in use: 200 if it repeats a job that `who` may see, and otherwise 409."""
-    if who.may_see(record) and record.fingerprint == fingerprint(job):
+    if who.may_see(record) and has_fingerprint(job, record.fingerprint):
         return Answer(200, record)
     return Answer(409, reason=f"key: {job.key!r} is taken by a different job; choose another key")
 

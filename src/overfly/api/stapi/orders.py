@@ -41,7 +41,7 @@ from overfly.model.calls.listing import PLACE_PATTERN, Query, place_of
 from overfly.model.calls.principal import Principal
 from overfly.model.jobs.history import JobHistory, PlacedStep
 from overfly.model.jobs.job import CAPTURE, UNDER_WAY, Answer, Job, Quote
-from overfly.model.jobs.job_format import GEOJSON, fingerprint, planned_type
+from overfly.model.jobs.job_format import GEOJSON, has_fingerprint, planned_type
 from overfly.model.timeouts import HUNG_WALL_S, POLL_WALL_S
 from overfly.orders.areas import Tile
 from overfly.orders.recipes import recipe_of
@@ -251,8 +251,8 @@ def _is_repeat(job: Job, history: JobHistory, from_s: float, until_s: float) -> 
     """Return whether `job`, which is ordered for the time between two others, is the one that `history` has."""
     record, earlier = history.record, history.job
     if earlier.dates_s or not earlier.steps:
-        return fingerprint(job) == record.fingerprint
+        return has_fingerprint(job, record.fingerprint)
     # The job was submitted natively.
     is_in_time = from_s - _SAME_TIME_S <= record.start_s and abs(record.due_s - until_s) <= _SAME_TIME_S
     is_alike = (earlier.priority, earlier.if_cloudy) == (job.priority, job.if_cloudy)
-    return is_in_time and is_alike and earlier.steps == job.steps
+    return is_in_time and is_alike and has_fingerprint(replace(earlier, steps=job.steps), record.fingerprint)

@@ -10,7 +10,7 @@ from collections import Counter
 from collections.abc import Callable, Mapping
 from datetime import UTC, datetime
 from itertools import accumulate
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 from urllib.parse import quote
 
 import msgspec
@@ -308,12 +308,32 @@ def fingerprint(job: Job) -> str:
     was ordered for dates, those count in place of the times that were worked out from them. Previews change
     neither a job's plan nor its product, and so do not count. Nor does a `pixel_m` that the captures' sizes fix.
     """
+    return _hashed(_form_to_hash(job))
+
+
+def has_fingerprint(job: Job, stored: str) -> bool:
+    """Return whether `job` is the one of which a record has this fingerprint.
+
+    Records last for ever, and in those of data format 7 each capture of a `change` has an empty list of earlier looks.
+    """
+    if _hashed(form := _form_to_hash(job)) == stored:
+        return True
+    for step in (step for step in form["steps"] if step["op"] == CAPTURE):
+        step["earlier"] = {"looks": []} | ({"first_s": step["baseline_s"]} if "baseline_s" in step else {})
+    return _hashed(form) == stored
+
+
+def _form_to_hash(job: Job) -> dict[str, Any]:
     steps = tuple(sorted(job.steps, key=lambda step: step.id))
     if not job.product_steps:
         steps = tuple(msgspec.structs.replace(it, pixel_m=None) if it.pixel_m else it for it in steps)
     form = job_to_json(msgspec.structs.replace(job, steps=steps, preview=False))
     if job.dates_s:
         form |= {"not_before_s": None, "deadline_s": None, "dates_s": list(map(float, job.dates_s))}
+    return form
+
+
+def _hashed(form: Mapping[str, object]) -> str:
     return hashlib.sha256(msgspec.json.encode(form)).hexdigest()[:32]
 
 

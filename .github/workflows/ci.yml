@@ -29,3 +29,9 @@ jobs:
         with:
           name: docs
           path: build/site
+      # pytest keeps the folder of each test that has failed, with its fleet's record and logs.
+      - uses: actions/upload-artifact@v4
+        if: failure()
+        with:
+          name: failed-tests
+          path: /tmp/pytest-of-*/pytest-[0-9]*

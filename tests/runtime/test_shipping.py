@@ -1,6 +1,7 @@
 """Hosts share out the making of the contact plan, and fetch the rest. Each has a folder, and sites a Unix socket."""
 
 import asyncio
+import errno
 import os
 import select
 import socket
@@ -20,7 +21,7 @@ from overfly.contacts.plan import ContactPlan, Span
 from overfly.contacts.tuning import Tuning
 from overfly.model import codec
 from overfly.model.fleets.almanac import Almanac, FleetVersion
-from overfly.runtime.shipping import fetcher, stock
+from overfly.runtime.shipping import fetcher, process, stock
 from overfly.runtime.shipping.depot import Depot, InStock
 from overfly.runtime.shipping.fetcher import Fetcher
 from overfly.runtime.shipping.keeper import Keeper
@@ -178,6 +179,40 @@ async def test_a_new_version_is_mended_once_and_reaches_a_host_without_a_station
     assert (hosts.makers(), hosts.most_makings()) == ({"x"}, 1)
     for task in keeping:
         task.cancel()
+
+
+@with_hosts
+async def test_a_notice_that_a_full_disk_has_refused_is_written_once_there_is_room(hosts: Hosts) -> None:
+    refused, write_bytes = Counter[str](), Path.write_bytes
+
+    def write_at_second_try(path: Path, data: bytes) -> int:
+        if path.stem == Path(COMMITTED).stem:
+            refused[path.parent.name] += 1
+            if refused[path.parent.name] == 1:
+                raise OSError(errno.ENOSPC, "No space left on device")
+        return write_bytes(path, data)
+
+    await hosts.serve("x")
+    keeping = [asyncio.create_task(hosts.keeper(host).keep()) for host in ("x", "sky")]
+    clock = SimpleNamespace(
+        now=lambda: 0, speed=1, at=lambda _, call: asyncio.get_running_loop().call_soon(call)
+    )
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Path, "write_bytes", write_at_second_try)
+        NoticePublisher(clock, hosts.plan("x")).follow(MOVED, 0)
+        while Stock(hosts.plan("sky")).notice(COMMITTED).read().versions != MOVED:
+            await asyncio.sleep(0.01)
+    assert refused == {"x": 2, "sky": 2}
+    for task in keeping:
+        task.cancel()
+
+
+def test_a_host_calls_the_sites_under_each_of_its_names_since_any_may_have_retired(tmp_path: Path) -> None:
+    names = [satellite.name for satellite in small().satellites]
+    for name in names:
+        (tmp_path / f"{name}.key").touch()
+    callers = process._callers(SimpleNamespace(credentials=tmp_path, is_in_cluster=True, fleet=small()))
+    assert sorted(callers) == sorted(names) and callers[:4] != sorted(names)[:4]
 
 
 @with_hosts

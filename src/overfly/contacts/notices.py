@@ -77,13 +77,15 @@ class NoticeFile:
         seen, self._seen = self._seen, self.stamp or self._seen
         return seen != self._seen
 
-    def write(self, notice: Notice) -> None:
-        """Replace the notice. If the disk refuses, each node is left with what it hears itself."""
+    def write(self, notice: Notice) -> bool:
+        """Replace the notice, and return whether the disk took it. Until then each node has what it hears itself."""
         draft = self.path.with_suffix(f".{os.getpid()}")
         with suppress(OSError):
             draft.parent.mkdir(parents=True, exist_ok=True)
             draft.write_bytes(zlib.compress(codec.encode(notice), 0))  # This only adds a checksum.
             draft.replace(self.path)
+            return True
+        return False
 
 
 def _decoded(data: bytes) -> Notice:

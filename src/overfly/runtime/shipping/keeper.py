@@ -43,6 +43,8 @@ class Keeper:
         self._stock = Stock(contacts)
         self._files = {name: self._stock.notice(name) for name in NOTICES}
         self._notices = dict.fromkeys(NOTICES, Notice())
+        self._unwritten: set[str] = set()
+        """The notices that have come from other hosts, until the disk has them."""
         self._makers: dict[Span, int] = {}
         """The process that is making each table."""
         self._failed_wall_s = -math.inf
@@ -77,12 +79,13 @@ class Keeper:
             if not self._is_failing:
                 self._stock.show_life()
             self._contacts.forget(self._now() - KEEP_S)
-            heard = self._hear()
+            self._hear()
             plans = self._plans()
             self._drop_outdated(plans[COMMITTED].almanac)
             await self._exchange(plans, ahead_s)
-            for name in heard:  # Radios follow a notice at once, so its blocks come first.
-                self._files[name].write(self._notices[name])
+            for name in sorted(self._unwritten):  # Radios follow a notice at once, so its blocks come first.
+                if self._files[name].write(self._notices[name]):
+                    self._unwritten.remove(name)
             missing = self._missing(plans, ahead_s)
             self._make({span: plan for span, plan in missing.items() if self._is_made_here(span)})
         except OSError as error:
@@ -95,17 +98,17 @@ class Keeper:
             print(f"The contact tables cannot be kept: {why}.", file=sys.stderr, flush=True)
             self._failed_wall_s = time.monotonic()
 
-    def _hear(self) -> list[str]:
-        """Take up the latest notices, and return those that came from other hosts."""
-        rehearsed, heard = set(Almanac(self._notices[COMING].versions).digests), []
+    def _hear(self) -> None:
+        """Take up the latest notices."""
+        rehearsed = set(Almanac(self._notices[COMING].versions).digests)
         for name, file in self._files.items():
             known = [self._notices[name], *self._fetcher.notices(name)]
             written = file.read() if file.poll() else known[0]
             self._notices[name] = max(written, *known, key=attrgetter("order"))
-            heard += [name] * (self._notices[name] is not written)
+            if self._notices[name] is not written:
+                self._unwritten.add(name)
         for digest in rehearsed.difference(*(plan.almanac.digests for plan in self._plans().values())):
             self._contacts.discard(lambda span, digest=digest: span.versions == digest)  # type: ignore[misc]
-        return heard
 
     def _drop_outdated(self, almanac: Almanac) -> None:
         """Drop the large tables for route searches by older versions. A node that is behind joins its own again."""

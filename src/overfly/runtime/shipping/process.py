@@ -2,8 +2,9 @@
 
 import asyncio
 import os
+import zlib
 from contextlib import suppress
-from functools import cache, partial
+from functools import lru_cache, partial
 from itertools import cycle
 
 from overfly.aio.rpc import Streams
@@ -20,6 +21,8 @@ from overfly.runtime.shipping.stock import Stock
 from overfly.security.identity import Identity
 from overfly.security.rejections import Rejections
 from overfly.security.trust import AUTHORITY_KEY
+
+_IDENTITIES_KEPT = 8
 
 
 def gather_tables(deployment: Deployment, contacts: ContactPlan) -> None:
@@ -45,7 +48,7 @@ async def _gather(deployment: Deployment, contacts: ContactPlan) -> None:
 
 
 def _keeper(deployment: Deployment, contacts: ContactPlan) -> Keeper:
-    names, identity = _callers(deployment), cache(partial(_identity, deployment))
+    names, identity = _callers(deployment), lru_cache(_IDENTITIES_KEPT)(partial(_identity, deployment))
     callers = {site: cycle(names) for site in deployment.fleet.sites if names}
 
     async def call(site: str) -> Streams:
@@ -57,12 +60,14 @@ def _keeper(deployment: Deployment, contacts: ContactPlan) -> Keeper:
 
 
 def _callers(deployment: Deployment) -> list[str]:
-    """Return the names under which this host calls the sites in turn, since a node may retire. Without any, it makes
-    all of its tables itself.
+    """Return the names under which this host calls the sites in turn. Without any, it makes all its tables itself.
+
+    Any node but a site may retire, and is then rejected. Neighbours often retire together, so the order is scattered.
     """
     keys = deployment.credentials.glob("*.key") if deployment.is_in_cluster else ()
     names = sorted(key.stem for key in keys if key.name != AUTHORITY_KEY)
-    return [name for name in names if name in deployment.fleet.sites] or names[:: len(names) // 8 + 1]
+    sites = [name for name in names if name in deployment.fleet.sites]
+    return sites or sorted(names, key=lambda name: zlib.crc32(name.encode()))
 
 
 def _own_site(deployment: Deployment) -> str | None:

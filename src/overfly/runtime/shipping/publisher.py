@@ -1,6 +1,7 @@
 """The leader's side of shipping: it writes notices, on which the keepers of all hosts act."""
 
 from collections.abc import Sequence
+from functools import partial
 
 from overfly.contacts.notices import COMING, COMMITTED, Notice
 from overfly.contacts.plan import ContactPlan
@@ -13,6 +14,7 @@ from overfly.runtime.shipping.stock import Stock
 class NoticePublisher:
     def __init__(self, clock: Clock, contacts: ContactPlan) -> None:
         self._clock, self._contacts, self._stock = clock, contacts, Stock(contacts)
+        self._latest: dict[str, Notice] = {}
 
     @property
     def notice_s(self) -> float:
@@ -31,5 +33,10 @@ class NoticePublisher:
     def _write(
         self, name: str, versions: Sequence[FleetVersion], led_s: float, blocks: Sequence[int]
     ) -> None:
-        notice = Notice.of(self._contacts.fleet, (led_s, self._clock.now()), versions, blocks)
-        self._stock.notice(name).write(notice)
+        self._latest[name] = Notice.of(self._contacts.fleet, (led_s, self._clock.now()), versions, blocks)
+        self._keep_writing(name, self._latest[name])
+
+    def _keep_writing(self, name: str, notice: Notice) -> None:
+        """No host hears of a notice that this disk has not taken, so it is tried until it is written or replaced."""
+        if notice is self._latest[name] and not self._stock.notice(name).write(notice):
+            self._clock.at(self._clock.now() + self.notice_s, partial(self._keep_writing, name, notice))

@@ -1,4 +1,4 @@
-"""An error in one product costs the catalogue nothing else."""
+"""Each product is listed in its own collection, and an error in one costs the catalogue nothing else."""
 
 import asyncio
 import random
@@ -9,15 +9,17 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.desk.catalogue.index import Search
-from overfly.desk.catalogue.keeper import CatalogueKeeper
+from overfly.desk.catalogue.keeper import OTHER, CatalogueKeeper
 from overfly.ground.network.tickets import always_waiting
 from overfly.model.errors import Unavailable
 from overfly.model.jobs.job import Delivery
+from overfly.model.jobs.job_format import job_for_any_fleet
 from overfly.orders.areas import Tile
 from overfly.orders.recipes import Terms, job_over
 from tests.desk.test_clerk import played
 from tests.desk.test_index import drawn
 from tests.desk.world import World
+from tests.simulation.reading import reader
 
 TWO_POINTS = ((3.96, 52),) * 3, ((4.02, 52.02),) * 3
 
@@ -61,3 +63,45 @@ async def test_one_odd_product_stops_no_search(
     [first], _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
     assert {it["id"] for it in first.result()} == found
     assert len(bugs) == (flaw in ("item", "history"))
+
+
+@pytest.mark.parametrize(
+    ("recipes", "has_expired", "collection"),
+    [
+        (("change", "change"), False, "change"),
+        (("change", "change"), True, "change"),
+        (("mosaic", "mosaic"), False, "mosaic"),
+        (("mosaic", "change"), False, OTHER),
+    ],
+)
+@played
+async def test_a_joined_picture_is_in_the_collection_of_its_parts(
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    recipes: tuple[str, str],
+    has_expired: bool,
+    collection: str,
+) -> None:
+    async def item(key: str) -> dict[str, Any]:
+        bands = [{"name": name} for name in ("red", "green", "blue", "vegetation change")]
+        return drawn(random.Random(0), key).item | {"assets": {"product": {"bands": bands}}}
+
+    async def history(key: str) -> Any:
+        whole = await World.history(world, key)
+        return whole.thinned() if has_expired and key == "a" else whole
+
+    monkeypatch.setattr("overfly.desk.catalogue.keeper.STUCK_WALL_S", None)
+    world, bugs = World(), list[Exception]()
+    world.item, world.history = item, history
+    parts = [
+        job_over([Tile(52, 4)], recipe, Terms(key=key)) for key, recipe in zip("ab", recipes, strict=True)
+    ]
+    for job in (*parts, job_for_any_fleet(reader("a", "b"))):
+        record = await world.submit(job, world.holders[0], always_waiting)
+        world.write(replace(record, status="delivered", delivery=Delivery("mosaic", {}, "", 1)))
+    desk = world.desk("a", world.books)
+    desk.tokens.derived_key = str.encode
+    keeper = CatalogueKeeper(desk, tmp_path / "index", bugs.append)
+    tasks = [asyncio.create_task(work) for work in (keeper.search(Search(), 10), keeper.follow())]
+    [first], _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    assert ({it["id"]: it["collection"] for it in first.result()}["joined"], bugs) == (collection, [])

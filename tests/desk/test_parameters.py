@@ -12,7 +12,7 @@ from overfly.model.fleets.fleet import OpCost
 from overfly.model.jobs.job_format import fingerprint, job_for_any_fleet, job_to_json, parse_job
 from overfly.orders.areas import Tile
 from overfly.orders.order import OrderRequest
-from overfly.orders.recipes import Terms, job_over, recipe_of
+from overfly.orders.recipes import Terms, collection_of, job_over
 from overfly.orders.resolution import resolutions_m
 from tests.desk.test_clerk import HOUR_S, played
 from tests.desk.test_edits import ask
@@ -72,7 +72,7 @@ def test_only_other_values_make_another_job_or_order() -> None:
 
 def test_a_detector_on_each_tile_is_its_own_recipe_with_the_pixels_of_a_tile() -> None:
     job, usual_m = parse_job(with_parameters({}), FLEET), resolutions_m(FLEET)
-    assert recipe_of(job, FLEET.each_tile, usual_m) == "ships"
+    assert collection_of(job, usual_m) == "ships"
     assert usual_m["ships"] == pytest.approx(usual_m["mosaic"] * FLEET.ops["mosaic"].output_ratio ** 0.5)
 
 

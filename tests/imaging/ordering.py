@@ -23,6 +23,7 @@ from overfly.orders.resolution import resolutions_m
 from tests.imaging.scenes import FARMLAND, capture, step
 
 Box = tuple[float, float, float, float]
+BAY, ANCHORAGE = (10, 1, 10.15, 1.1), (10.3, 1.04, 10.312, 1.052)
 
 
 def as_tried(

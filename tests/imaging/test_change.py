@@ -406,10 +406,15 @@ def test_thin_haze_hides_no_felling(tmp_path: Path, opacities: tuple[float, floa
     assert marks(ordered(fleet, box(10, 1, 10.15, 1.15), Terms(), NOON_S, random.Random(0))).all()
 
 
-def two_periods(folder: Path, before: tuple[int, ...], after: tuple[int, ...]) -> list[Raster]:
+def two_periods(
+    folder: Path, before: tuple[int, ...], after: tuple[int, ...], keys: str = ""
+) -> list[Raster]:
     """Return the results of a standing order over ground that has turned from one colour to another."""
     first, second = (coloured(np.ones((SIDE, SIDE), bool), colour) for colour in (before, after))
-    fleet, tiles = fleet_with(folder, on_2026_05_01=first, on_2026_06_01=second), box(10, 1, 10.1, 1.1)
+    fleet, tiles = (
+        fleet_with(folder, "", keys, on_2026_05_01=first, on_2026_06_01=second),
+        box(10, 1, 10.1, 1.1),
+    )
     draw, series = random.Random(0), Series()
     return [ordered(fleet, tiles, Terms(), NOON_S + day * DAY_S, draw, series) for day in range(2)]
 
@@ -462,14 +467,20 @@ def periods(fleet: Fleet, *days: int) -> list[Raster]:
     return [ordered(fleet, box(10, 1, 10.15, 1.15), Terms(), NOON_S + n * DAY_S, draw, series) for n in days]
 
 
-def test_a_loss_with_just_the_colour_of_haze_is_marked(tmp_path: Path) -> None:
-    first, second = two_periods(tmp_path, DARK_FOREST, PALE)
+def test_a_loss_with_just_the_colour_of_haze_is_marked_in_a_clear_scene(tmp_path: Path) -> None:
+    first, second = two_periods(tmp_path, DARK_FOREST, PALE, keys='cloud = "none"')
     assert (marks(first) | marks(second)).all()
 
 
-def test_a_gain_from_just_the_colour_of_haze_is_marked(tmp_path: Path) -> None:
+def test_a_gain_from_just_the_colour_of_haze_is_marked_in_a_clear_scene(tmp_path: Path) -> None:
     pale = all_over(PALE)
-    fleet = fleet_with(tmp_path, on_2026_04_01=pale, on_2026_05_01=pale, on_2026_06_01=all_over(DARK_FOREST))
+    fleet = fleet_with(
+        tmp_path,
+        keys='cloud = "none"',
+        on_2026_04_01=pale,
+        on_2026_05_01=pale,
+        on_2026_06_01=all_over(DARK_FOREST),
+    )
     assert verdicts(fleet, 0, 1) == ["marked", "no change"]
 
 

@@ -126,9 +126,9 @@ def test_a_capture_has_the_reflectance_of_the_scene(tmp_path, dtype, stored, met
     assert outside is None
 
 
-def test_green_stands_in_for_a_missing_infrared(tmp_path):
+def test_green_does_not_pass_for_a_missing_infrared(tmp_path):
     write_scene(tmp_path / "own.tif", (200, 40, 20), (20, 40, 200), "uint8")
-    assert sampled(picture(fleet_of(tmp_path, "own.tif")), NORTH) == [pytest.approx([0.5, 0.1, 0.05, 0.1])]
+    assert sampled(picture(fleet_of(tmp_path, "own.tif")), NORTH) == [pytest.approx([0.5, 0.1, 0.05, 0])]
 
 
 def test_change_compares_with_the_scene_before_the_one_that_is_captured(tmp_path):
@@ -497,7 +497,10 @@ def test_a_capture_shows_the_earlier_scene_where_the_later_one_is_transparent(tm
         meanings = [ColorInterp.gray, *[ColorInterp.undefined] * (colours - 1), ColorInterp.alpha]
         write_scene(later, (*FELLED[:colours], 65535), (*CLOUD[:colours], 0), colorinterp=meanings)
     north, south = sampled(picture(fleet_of(tmp_path)), NORTH, SOUTH)
-    assert north[:3] + south == pytest.approx(np.divide(FELLED[:3] + FOREST, 10_000), abs=0.002)
+    shown = (
+        FELLED[:3] + FOREST[:3] + (FOREST[3] if colours == 4 else 0,)
+    )  # A tile has near infrared only throughout.
+    assert north[:3] + south == pytest.approx(np.divide(shown, 10_000), abs=0.002)
 
 
 @pytest.mark.parametrize("nodata", [None, 7])
@@ -552,7 +555,10 @@ def test_only_an_alpha_of_zero_hides_a_scene(tmp_path, dtype, alpha):
     count = 60 if dtype == "uint8" else 1500
     meanings = [ColorInterp.red, ColorInterp.green, ColorInterp.blue, ColorInterp.alpha]
     write_scene(tmp_path / "own.tif", (*[count] * 3, alpha), (*[count] * 3, 0), dtype, colorinterp=meanings)
-    assert sampled(picture(fleet_of(tmp_path, "own.tif")), NORTH, SOUTH) == [pytest.approx([0.15] * 4), None]
+    assert sampled(picture(fleet_of(tmp_path, "own.tif")), NORTH, SOUTH) == [
+        pytest.approx([0.15] * 3 + [0]),
+        None,
+    ]
 
 
 def write_placed_by_sidecars(folder: Path, west: float = 4.15) -> None:
@@ -705,6 +711,7 @@ FIELD, SNOW = (1750, 3400, 1250, 5750), (9000, 9000, 9000, 8000)
 def untagged_mosaic(folder: Path, monkeypatch) -> bytes:
     with monkeypatch.context() as earlier_version:
         earlier_version.setattr("overfly.imaging.imagery.Imagery.tags", lambda *_: {})
+        earlier_version.setattr("overfly.imaging.imagery.Imagery.lacks_infrared", lambda *_: False)
         return picture(fleet_of(folder, "parts"))
 
 

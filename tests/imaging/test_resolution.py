@@ -19,11 +19,10 @@ from overfly.orders.areas import Tile
 from overfly.orders.recipes import Terms, at_resolution, job_over
 from overfly.orders.resolution import resolutions_m
 from tests.fleets import small
-from tests.imaging.ordering import Box, as_tried, product_of, sides_m, values_of
+from tests.imaging.ordering import ANCHORAGE, BAY, Box, as_tried, product_of, sides_m, values_of
 from tests.imaging.test_change import all_over, fleet_with
 from tests.imaging.test_imagery import FOREST
 
-BAY, ANCHORAGE = (10, 1, 10.15, 1.1), (10.3, 1.04, 10.312, 1.052)
 COUNTS = [round(value / 25) for value in FOREST]
 
 

@@ -52,6 +52,15 @@ class Earth(Protocol):
     def covers(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
         """Return the pixels for which a capture of that time has data."""
 
+    def unstated(self, grid: Grid, time_s: float, *, earlier: bool = False) -> NDArray[np.bool_]:
+        """Return the pixels whose scene does not state its cloud: that of `seen` at that time, or that of `earlier`."""
+
+    def lacks_infrared(self, grid: Grid, time_s: float) -> bool:
+        """Return whether a capture of that time shows any scene that has no near infrared."""
+
+    def may_lack_infrared(self, grid: Grid, time_s: float) -> bool:
+        """Return whether there is such a scene, even if later ones hide it in every pixel of `grid`."""
+
     def as_of_s(self, time_s: float) -> float:
         """Return a time with the same `cloudless` and `clouded`, which is the same for as many times as is known."""
 

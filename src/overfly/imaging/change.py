@@ -20,7 +20,7 @@ from overfly.imaging.operations import Context, masked_by, mosaic
 from overfly.imaging.raster import NEAR_INFRARED, Raster, Shot, Words, as_pixels, blank
 from overfly.imaging.rims import Borrowed
 from overfly.imaging.shares import as_shares, shared_part, whole_past
-from overfly.imaging.vegetation import unresolved
+from overfly.imaging.vegetation import may_be_haze, unresolved
 from overfly.imaging.warp import paint
 from overfly.imaging.windows import boxes_of, covered_by, part_of
 from overfly.model.jobs.job import CLOUD_MASK
@@ -93,9 +93,39 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
     for window, pixels in doubts:
         after[window][pixels & ~is_alike[window]] = 0
     compared = compare(before, after)
+    if (
+        context.averaged
+    ):  # Only scenes have haze of their own. All other cloud is known, and has been cut out.
+        is_hazy = _hazy(compared, before, after, twice, grid, shots, context)
+        compared[is_hazy], quality[is_hazy] = 0, Quality.HAZE
     quality[compared != 0] = Quality.COMPARED
     name, scale, offset = DIFFERENCE.name, DIFFERENCE.scale, DIFFERENCE.offset
     return Raster(as_pixels(compared), grid, area, name, scale=scale, offset=offset, quality=quality)
+
+
+def _hazy(
+    compared: Words,
+    before: Words,
+    after: Words,
+    twice: NDArray[np.bool_],
+    grid: Grid,
+    shots: Sequence[Shot],
+    context: Context,
+) -> NDArray[np.bool_]:
+    """Return the marked pixels that haze may explain: over the present for a loss, and over the past for a gain."""
+    found, unstated = np.zeros(compared.shape, np.bool_), context.earth.unstated
+    for shot in shots:
+        for box in covered_by(shot, grid):
+            is_marked, is_gain = _is_marked(compared[box]), compared[box] >> 24 > UNCHANGED
+            then, now, is_hazy = before[box][is_marked], after[box][is_marked], is_marked.copy()
+            is_hazy[is_marked] = np.where(is_gain[is_marked], may_be_haze(now, then), may_be_haze(then, now))
+            if (is_shown := is_hazy & (twice[box] | ~is_gain)).any():
+                found[box] |= is_shown & unstated(part_of(grid, *box), shot.time_s)
+            if (is_past := is_hazy & ~is_shown).any():
+                earlier = shot.baseline_s is None or shot.before_baseline
+                time_s = shot.time_s if shot.baseline_s is None else shot.baseline_s
+                found[box] |= is_past & unstated(part_of(grid, *box), time_s, earlier=earlier)
+    return found
 
 
 def _note_holes(

@@ -33,6 +33,8 @@ class Quality(IntEnum):
     """The baseline does not show the ground there."""
     UNRESOLVED = 6
     """Noise, or the blur of resampling, may explain the difference."""
+    HAZE = 7
+    """The difference has the colour of haze, and the paler scene does not state its cloud."""
 
 
 @checked_kernel

@@ -51,7 +51,8 @@ class Conditions:
         self._is_dark_at_night = fleet.weather is not None and fleet.weather.dark
         self.cloudless, self.earlier, self.tags = ground.cloudless, ground.earlier, ground.tags
         self.shown, self.clouded, self.as_of_s = ground.shown, ground.clouded, ground.as_of_s
-        self.covers, self.patched = ground.covers, ground.patched
+        self.covers, self.patched, self.unstated = ground.covers, ground.patched, ground.unstated
+        self.lacks_infrared, self.may_lack_infrared = ground.lacks_infrared, ground.may_lack_infrared
 
     @property
     def states_cloud(self) -> bool:

@@ -13,7 +13,7 @@ from overfly.imaging.grid import KM_PER_DEG, LONGEST_DEG_M, MAX_ACROSS_KM, MAX_E
 from overfly.imaging.raster import BANDS
 from overfly.model.errors import InputError
 from overfly.model.fleets.fleet import Fleet
-from overfly.model.jobs.job import CAPTURE, CLOUD_MASK, Job, Step
+from overfly.model.jobs.job import CAPTURE, CLOUD_MASK, MOSAIC, PRODUCT, Job, Step
 from overfly.model.jobs.job_format import output_sizes_mb
 
 MAX_EMPTY_PIXELS_OF_A_JOB = 4 * MAX_EMPTY_PIXELS
@@ -101,7 +101,8 @@ def empty_pixels(job: Job, fleet: Fleet) -> Iterator[EmptyPixels]:
         covers = behind[step.id] = own.union(*(behind[source] for source in step.inputs))
         if covers not in empty_for_each:
             empty_for_each[covers] = Cover.joined(covers).empty_per_pixel if covers else 0
-        needed = _pixels(sizes_mb[step.id], fleet) * empty_for_each[covers]
+        size_mb = sum(sizes_mb[it] for it in step.inputs) if _is_join(job, step) else sizes_mb[step.id]
+        needed = _pixels(size_mb, fleet) * empty_for_each[covers]
         empty[step.id] = min(needed, MAX_EMPTY_PIXELS) if 1 + empty_for_each[covers] > _SPARSE_FROM else 0
         written = empty[step.id] * (len(step.inputs) if step.op in _ONCE_FOR_EACH_INPUT else 1)
         yield EmptyPixels(step.id, needed, max(written, sum(empty[source] for source in step.inputs)))
@@ -135,6 +136,14 @@ def check_pixel_sizes(job: Job, fleet: Fleet) -> None:
                 f"step {step.id!r}: `pixel_m` is {step.pixel_m:g}, but on this fleet the sizes of its inputs give "
                 f"pixels of {planned_m:.4g} m; give that, remove it, or order the resolution again"
             )
+
+
+def _is_join(job: Job, step: Step) -> bool:
+    """Return whether a step copies the pixels of whole products, and so has as many as they do."""
+    inputs = (job.step[source] for source in step.inputs)
+    return (
+        step.op == MOSAIC and not step.pixel_m and all(it.op == PRODUCT and not it.outline for it in inputs)
+    )
 
 
 def _is_whole_tile(step: Step) -> bool:

@@ -30,11 +30,13 @@ from overfly.imaging.encoding import decode, encode, is_capture, lineage_of, mak
 from overfly.imaging.extent import extent_of
 from overfly.imaging.feature_collection import write_collection
 from overfly.imaging.grid import LONGEST_DEG_M, Grid, grid_over, union, wrap_lon
+from overfly.imaging.infrared import without_stand_in
+from overfly.imaging.joining import join
 from overfly.imaging.making import Making, making_after
 from overfly.imaging.operations import Context, mosaic, orthorectify
 from overfly.imaging.pixel_sizes import as_ordered_for, as_ordered_of, least_for_wanted
 from overfly.imaging.plug_ins import Check, checked, limits_of
-from overfly.imaging.products_read import is_product
+from overfly.imaging.products_read import is_product, is_whole_product, read_product
 from overfly.imaging.provenance import TileMaking
 from overfly.imaging.raster import (
     BANDS,
@@ -51,6 +53,7 @@ from overfly.imaging.raster import (
 )
 from overfly.imaging.registry import BUILT_IN, check_signature, find_operation, not_installed
 from overfly.imaging.sightings import joined
+from overfly.imaging.stored import RASTER_TAG, as_stored
 from overfly.imaging.streamed import StreamedCapture, stream_capture
 from overfly.imaging.terrain import Terrain
 from overfly.imaging.tracebacks import described, print_traceback
@@ -59,7 +62,7 @@ from overfly.model.errors import InputError, OverflyError, SceneUnreadable
 from overfly.model.fleets.fleet import Fleet, OpCost, Yield
 from overfly.model.future import Future
 from overfly.model.inputs.parameters import Parameters, Value, arguments_of
-from overfly.model.jobs.job import ORTHORECTIFY
+from overfly.model.jobs.job import MOSAIC, ORTHORECTIFY
 from overfly.model.messaging.previews import COLOURS, MOST_PIXELS, Picture
 from overfly.model.ports import PlugInCall
 from overfly.processes.limited import LimitedProcess, Limits, Misbehaved
@@ -123,6 +126,10 @@ class Imager:
     def stream(self, shot: Shot, size_mb: float, *, product: bool) -> StreamedCapture:
         """Return a capture as a stream that is rendered as it is read, for captures too large to hold in memory."""
         [shot] = self._photograph(shot, 0).shots  # Its cloud is judged from a thumbnail.
+        if self._earth.may_lack_infrared(grid_over(window_of(shot), 0), shot.time_s):
+            shot = replace(
+                shot, lacks_infrared=True
+            )  # A thumbnail could miss a narrow strip of such a scene.
         return stream_capture(self._earth, shot, self._pixels(size_mb), self._epoch, product=product)
 
     def preview(self, shot: Shot, size_mb: float) -> Picture:
@@ -200,15 +207,19 @@ class Imager:
                 find_operation(call.op),
                 replace(context, keeps_resolution=cost.yields == "detections"),
             )
-            try:
-                result: object = operation(inputs, given, **self._arguments(call))
-            except SceneUnreadable:  # That is not the plug-in's fault, and may pass.
-                raise
-            except Exception as error:
-                print_traceback(error)
-                what = described(error, str(getattr(operation, "__module__", "")))
-                raise OverflyError(f"the plug-in for {call.op} failed: {what}") from error
-            plain = check(call.op, result, cost, context, _shots_of(inputs), input_bytes)
+
+            def attempt(read: Sequence[Any]) -> Result:
+                try:
+                    result: object = operation(read, given, **self._arguments(call))
+                except SceneUnreadable:  # That is not the plug-in's fault, and may pass.
+                    raise
+                except Exception as error:
+                    print_traceback(error)
+                    what = described(error, str(getattr(operation, "__module__", "")))
+                    raise OverflyError(f"the plug-in for {call.op} failed: {what}") from error
+                return check(call.op, result, cost, context, _shots_of(inputs), input_bytes)
+
+            plain = without_stand_in(call.op, attempt, inputs)
             if cost.each_tile and isinstance(plain, Detections):
                 return replace(plain, detector=_detector(self._name_of(call), inputs))
             return as_ordered_of(call.op, plain, context)
@@ -232,7 +243,10 @@ class Imager:
     def _apply(self, work: _Work, call: PlugInCall) -> bytes:
         op, inputs, size_mb, product = call.op, call.inputs, call.size_mb, call.product
         lineage = lineage_of(self._name_of(call), inputs)
-        results = [self._decoded(data) for data in inputs]
+        is_join = op == MOSAIC and not call.pixel_m and all(map(is_whole_product, inputs))
+        results = [
+            read_product(data, with_quality=True) if is_join else self._decoded(data) for data in inputs
+        ]
         shots = _shots_of(results)
         ground, sparse = extent_of([window_of(shot) for shot in shots])
         unlit = self._unlit(shots)
@@ -248,10 +262,14 @@ class Imager:
         context = Context(pixels, self._earth, ground, unlit, self._averaged, known, pixel_bytes=pixel_bytes)
         if call.pixel_m:
             context = replace(context, pixel_deg=call.pixel_m / LONGEST_DEG_M)
-        result = replace(work(results, context), shots=shots)
+        if is_join and (parts := [it for it in results if isinstance(it, Raster)]):
+            ratio = self._ops[op].output_ratio if op in self._ops else 1
+            result: Result = replace(join(parts, context.with_pixels(round(pixels / ratio))), shots=shots)
+        else:
+            result = replace(work(results, context), shots=shots)
         if minds_grains and isinstance(result, Raster):
             result = _with_grains_noted(result, results)
-        making = None if call.pixel_m else making_after(op, context.pixels, makings, len(shots))
+        making = None if call.pixel_m or is_join else making_after(op, context.pixels, makings, len(shots))
         if product and op == ORTHORECTIFY and isinstance(result, Raster) and _is_whole_tile(shots):
             tile = TileMaking(making, result.enlarged_from_deg)
             return self._output(result, lineage, product, tile=tile)
@@ -284,6 +302,8 @@ class Imager:
 
     def _photograph(self, shot: Shot, pixels: int) -> Raster:
         raster = photograph(self._earth, _in_floats(shot), pixels)
+        if self._earth.lacks_infrared(raster.grid, shot.time_s):
+            raster = replace(raster, shots=(replace(raster.shots[0], lacks_infrared=True),))
         if not isinstance(self._earth, conditions.Conditions) or self._earth.darkness(
             raster.grid, shot.time_s
         ):
@@ -311,8 +331,9 @@ class Imager:
         is_clipped = (sparse and result.grid.is_north_up) or (
             product and any(it.outline or it.wanted for it in result.shots)
         )
+        is_raster = isinstance(result, Raster)
         if isinstance(result, Raster):
-            result = result.layers if product else replace(result, quality=None)
+            result = as_stored(result) if product else replace(result, quality=None)
         if product and isinstance(result, Layers) and any(it.wanted for it in result.shots):
             result = _cropped_to_wanted(result)
         if is_clipped:
@@ -321,6 +342,7 @@ class Imager:
             return encode(result, lineage, sparse=sparse, making=making)
         assert isinstance(result, Layers)
         tags = self._earth.tags(result.grid, max(shot.time_s for shot in result.shots))
+        tags |= {RASTER_TAG: "yes"} if is_raster and result.nodata else {}
         return write_cog(result, lineage, self._epoch, sparse=sparse, tags=tags, tile=tile)
 
 

@@ -81,14 +81,31 @@ class Imagery:
 
     def tags(self, grid: Grid, time_s: float) -> dict[str, str]:
         """Every scene that may show in the product counts, even if later ones hide it."""
-        kinds = {
-            scene.infrared
-            for date_s, scene in self._latest_first
-            if date_s <= time_s and scene.overlaps(grid)
-        }
+        kinds = {scene.infrared for _, scene in self._overlapping(grid, time_s)}
         if len(kinds) > 1:
             return {INFRARED_TAG: UNKNOWN if UNKNOWN in kinds else MIXED}
         return {INFRARED_TAG: kinds.pop()} if kinds else {}
+
+    def may_lack_infrared(self, grid: Grid, time_s: float) -> bool:
+        return any(scene.lacks_infrared for _, scene in self._overlapping(grid, time_s))
+
+    def lacks_infrared(self, grid: Grid, time_s: float) -> bool:
+        if len(kinds := {scene.lacks_infrared for _, scene in self._overlapping(grid, time_s)}) < 2:
+            return any(kinds)
+        return any(scene.lacks_infrared for scene, _, _ in self._on_top(grid, time_s))
+
+    def unstated(self, grid: Grid, time_s: float, *, earlier: bool = False) -> NDArray[np.bool_]:
+        """Where no scene is earlier, the one that is shown counts."""
+        kinds = {not scene.states_cloud for _, scene in self._overlapping(grid, time_s)}
+        found = np.full((grid.height, grid.width), any(kinds))
+        is_open, before_s = np.ones(found.shape, np.bool_), np.full(found.shape, np.nan)
+        for date_s, scene, layer in self._layers(grid, time_s) if len(kinds) > 1 else ():
+            is_shown = layer.has_data & np.isnan(before_s)
+            settled = is_open & layer.has_data & (date_s < before_s) if earlier else is_shown
+            found[is_shown | settled], before_s[is_shown] = not scene.states_cloud, self._day_before_s(date_s)
+            if not (is_open := is_open & ~settled).any():
+                break
+        return found
 
     def seen(self, grid: Grid, time_s: float) -> Words:
         picture = blank(grid)
@@ -207,9 +224,10 @@ class Imagery:
                 break
 
     def _layers(self, grid: Grid, time_s: float) -> Iterator[tuple[float, Scene, Raster]]:
-        for date_s, scene in self._latest_first:
-            if date_s <= time_s and scene.overlaps(grid):
-                yield date_s, scene, scene.read(grid)
+        return ((date_s, scene, scene.read(grid)) for date_s, scene in self._overlapping(grid, time_s))
+
+    def _overlapping(self, grid: Grid, time_s: float) -> Iterator[tuple[float, Scene]]:
+        return ((date_s, it) for date_s, it in self._latest_first if date_s <= time_s and it.overlaps(grid))
 
 
 def sidecar_checksum(paths: Sequence[str]) -> str:

@@ -13,14 +13,14 @@ from msgspec.structs import astuple, replace
 
 from overfly.imaging.camera import Earth
 from overfly.imaging.clouds import cloud_of, without
-from overfly.imaging.grid import Bounds, Grid, grid_at, grid_over, lon_stretch, union
+from overfly.imaging.grid import Bounds, Grid, grid_at, grid_over, union
 from overfly.imaging.making import Making
 from overfly.imaging.raster import BANDS, NEAR_INFRARED, Band, Raster, Shot, Words, as_pixels, blank
 from overfly.imaging.warp import paint, resample, thinned_for
 
 UNLIKE_MEASURES = "unlike measures"
 """The name of a mosaic's fourth band if those of its inputs measure different things."""
-_MOST_ENLARGED = 32
+MOST_ENLARGED = 32
 """One of several inputs of a mask is drawn with at most so many times its pixels, and not with those of them all."""
 
 
@@ -80,11 +80,18 @@ def _joined(inputs: Sequence[Raster], pictures: Iterable[Raster], context: Conte
     """Return the mosaic of `pictures`, one of each input. Only one at a time need be in memory."""
     area = union([raster.area for raster in inputs])
     grid = _finest_grid(inputs, area, context) if context.keeps_resolution else context.grid_over(area)
+    shown = (thinned_for(it, grid) for it in pictures) if context.pixel_deg else pictures
+    return drawn_together(inputs, shown, grid, area)
+
+
+def drawn_together(
+    inputs: Sequence[Raster], pictures: Iterable[Raster], grid: Grid, area: Bounds, *, blends: bool = True
+) -> Raster:
+    """Return `pictures` on one grid, with the measure that their `inputs` share."""
     canvas, (measure, scale, offset) = blank(grid), astuple(_shared_measure(inputs))
     is_scaled = measure not in (NEAR_INFRARED, UNLIKE_MEASURES)
     for raster in pictures:
-        shown = _rescaled(raster, scale, offset) if is_scaled else raster
-        paint(canvas, grid, thinned_for(shown, grid) if context.pixel_deg else shown)
+        paint(canvas, grid, _rescaled(raster, scale, offset) if is_scaled else raster, blends=blends)
     return Raster(as_pixels(canvas), grid, area, measure, inputs[-1].shots, scale, offset)
 
 
@@ -92,14 +99,8 @@ def _finest_grid(inputs: Sequence[Raster], area: Bounds, context: Context) -> Gr
     """Return a grid over `area` with the pixels of the finest input, unless that would enlarge the rest too much."""
     if len({raster.grid for raster in inputs}) == 1 and inputs[0].fits_its_area:
         return inputs[0].grid
-
-    def pixel_ground(raster: Raster) -> float:
-        grid, lat = raster.grid, (raster.area.south + raster.area.north) / 2
-        square_deg = grid.lon_per_column * grid.lat_per_row - grid.lon_per_row * grid.lat_per_column
-        return abs(square_deg) / lon_stretch(lat)
-
-    ground, most = context.ground or area.ground, _MOST_ENLARGED * sum(it.words.size for it in inputs)
-    pixels = min(ground / min(map(pixel_ground, inputs)), most)
+    ground, most = context.ground or area.ground, MOST_ENLARGED * sum(it.words.size for it in inputs)
+    pixels = min(ground / min(it.pixel_ground for it in inputs), most)
     if context.pixel_deg:
         return grid_at(area, math.sqrt(ground / pixels))
     return grid_over(area, round(pixels), context.ground)
@@ -112,17 +113,23 @@ def _shared_measure(inputs: Sequence[Raster]) -> Band:
         return Band(UNLIKE_MEASURES)
     if last.measure == NEAR_INFRARED or len({(raster.scale, raster.offset) for raster in inputs}) == 1:
         return Band(last.measure, last.scale, last.offset)
-    ends = [raster.offset + count * raster.scale for raster in inputs for count in (1, 255)]
+    ends = [
+        raster.offset + count * raster.scale for raster in inputs for count in (_least_count(raster), 255)
+    ]
     scale = (max(ends) - min(ends)) / 254 or 1.0
     return Band(last.measure, scale, min(ends) - scale)
+
+
+def _least_count(raster: Raster) -> int:
+    return int(raster.pixels[..., 3].min(where=raster.has_data, initial=1))
 
 
 def _rescaled(raster: Raster, scale: float, offset: float) -> Raster:
     if (raster.scale, raster.offset) == (scale, offset):
         return raster
     counts = ((np.arange(256) * raster.scale + raster.offset - offset) / scale).round().clip(1, 255)
-    counts[0], pixels = 0, raster.pixels.copy()
-    pixels[..., 3] = counts.astype(np.uint8)[pixels[..., 3]]
+    pixels = raster.pixels.copy()
+    pixels[..., 3] = counts.astype(np.uint8)[pixels[..., 3]] * raster.has_data
     return replace(raster, pixels=pixels)
 
 
@@ -139,7 +146,7 @@ def cloud_mask(inputs: Sequence[Raster], context: Context) -> Raster:
 def masked_by(cloudy: Sequence[Raster], inputs: Sequence[Raster], context: Context) -> Raster:
     """Cut the cloud that each of `cloudy` has out of the input in its place, which is on the same grid."""
     if len(inputs) > 1:
-        pictures = (_masked(*pair, context, _MOST_ENLARGED) for pair in zip(inputs, cloudy, strict=True))
+        pictures = (_masked(*pair, context, MOST_ENLARGED) for pair in zip(inputs, cloudy, strict=True))
         return _joined(inputs, pictures, context)
     return _masked(inputs[0], cloudy[0], context, math.inf)
 

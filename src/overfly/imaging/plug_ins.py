@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from overfly.imaging.grid import MIN_PIXELS, Bounds, Grid
 from overfly.imaging.operations import Context
-from overfly.imaging.raster import BANDS, Band, Detections, Layers, Raster, Result, Shot, has_data
+from overfly.imaging.raster import BANDS, Band, Detections, Layers, Raster, Result, Shot
 from overfly.model.errors import OverflyError
 from overfly.model.fleets.fleet import OpCost, Yield
 from overfly.model.messaging.real_sizes import DETECTIONS_BYTES, SIZE_LIMIT
@@ -104,15 +104,13 @@ def _raster(raster: Raster) -> Raster:
         tuple[Grid, Bounds, Band],
         "a Raster with a Grid, Bounds, a text as measure, and numbers as scale and offset",
     )
-    pixels, shape = np.ascontiguousarray(raster.pixels), (grid.height, grid.width, BANDS)
+    pixels, shape = np.array(raster.pixels, order="C"), (grid.height, grid.width, BANDS)
     if pixels.dtype != np.uint8 or pixels.shape != shape:
         raise _Wrong(
             f"uint8 pixels of shape {shape}, to fit their grid, not {pixels.dtype} of shape {pixels.shape}; "
             "other bands and types go in Layers"
         )
     _check_image(grid, area, [band])
-    # 0 means "no data", so raise any band at 0 to 1 in a pixel whose other bands have data.
-    pixels = np.maximum(pixels, has_data(pixels, 0)[:, :, None])
     pixels[np.ma.getmaskarray(raster.pixels).any(axis=2)] = 0
     return Raster(pixels, grid, area, band.name, scale=band.scale, offset=band.offset)
 

@@ -6,8 +6,8 @@ and only the last step cuts to it, since `change` must be able to repeat all ste
 
 import io
 import math
+import re
 
-import numpy as np
 from msgspec.structs import replace
 
 from overfly.imaging.camera import window_of
@@ -15,19 +15,26 @@ from overfly.imaging.feature_collection import START, read_features
 from overfly.imaging.grid import Grid
 from overfly.imaging.making import Making
 from overfly.imaging.provenance import Provenance
-from overfly.imaging.raster import BANDS, NEAR_INFRARED, QUALITY, Band, Detections, Layers, Raster, Result
+from overfly.imaging.raster import BANDS, QUALITY, Band, Detections, Layers, Raster, Result
+from overfly.imaging.stored import RASTER_TAG, as_raster
 from overfly.model import codec
 from overfly.model.errors import OverflyError
 from overfly.model.jobs.job import Outline
 
 _OUTLINED = b"outlined"
 _STARTS = b"II*\0\x08\0\0\0", b"II+\0\x08\0\0\0", START, _OUTLINED
-_PIXEL_SCALE, _TIEPOINT = 33550, 33922
+_PIXEL_SCALE, _TIEPOINT, _METADATA = 33550, 33922, 42112
+_GREEN_AS_INFRARED = re.compile('"OVERFLY_NEAR_INFRARED">(partly )?green<')
+"""Up to release 0.4.0, only this tag said that a product's fourth band is a copy of green."""
 
 
 def is_product(data: bytes) -> bool:
     """Return whether a step's input is a product, and not an output in the format of `encoding.py`."""
     return data.startswith(_STARTS)
+
+
+def is_whole_product(data: bytes) -> bool:
+    return is_product(data) and not data.startswith(_OUTLINED)
 
 
 def as_taken(product: bytes, outline: Outline) -> bytes:
@@ -55,12 +62,14 @@ def making_of_product(data: bytes) -> Making | None:
     return tile.making if tile else None
 
 
-def read_product(data: bytes) -> Result:
-    """Return what was written as this product. The `quality` of a change is left out, as it is between steps."""
+def read_product(data: bytes, *, with_quality: bool = False) -> Result:
+    """Return what was written as this product. By default a change lacks its `quality`, as it does between steps."""
     product, outline, about = _taken(data)
     result = _read(product, about)
+    if isinstance(result, Raster) and not with_quality:
+        result = replace(result, quality=None)
     if about.tile and isinstance(result, Raster):
-        shot, grains_deg = replace(about.shots[0], wanted=outline), about.tile.enlarged_from_deg
+        shot, grains_deg = replace(result.shots[0], wanted=outline), about.tile.enlarged_from_deg
         return replace(result, area=window_of(shot), shots=(shot,), enlarged_from_deg=grains_deg)
     if outline:
         raise OverflyError(
@@ -78,15 +87,13 @@ def _read(data: bytes, about: Provenance) -> Result:
         page = tiff.pages.first
         (per_column, per_row, _), corner = page.tags[_PIXEL_SCALE].value, page.tags[_TIEPOINT].value
         values = page.asarray(maxworkers=1).reshape(about.height, about.width, len(about.bands))
+        tags = page.tags[_METADATA].value
     grid = Grid(about.width, about.height, corner[3], corner[4], per_column, -per_row)
-    bands = tuple(map(Band, about.bands, about.scales, about.offsets))
-    is_raster = about.bands[:3] == ("red", "green", "blue") and len(bands) == BANDS + (bands[-1] == QUALITY)
-    if not (is_raster and about.data_type == "uint8" and about.nodata == 0):
-        values.setflags(write=False)
-        return Layers(
-            values, grid, bands, math.nan if about.nodata is None else float(about.nodata), about.shots
-        )
-    pixels, fourth = np.ascontiguousarray(values[..., :BANDS]), bands[BANDS - 1]
-    pixels.setflags(write=False)
-    scaling = (1.0, 0.0) if fourth.name == NEAR_INFRARED else (fourth.scale, fourth.offset)
-    return Raster(pixels, grid, about.bounds, fourth.name, about.shots, *scaling)
+    bands, shots = tuple(map(Band, about.bands, about.scales, about.offsets)), about.shots
+    if _GREEN_AS_INFRARED.search(tags):
+        shots = tuple(replace(it, lacks_infrared=True) for it in shots)
+    values.setflags(write=False)
+    layers = Layers(values, grid, bands, math.nan if about.nodata is None else float(about.nodata), shots)
+    has_colours = about.bands[:3] == ("red", "green", "blue") and len(bands) == BANDS + (bands[-1] == QUALITY)
+    is_raster = has_colours and ((about.data_type, about.nodata) == ("uint8", 0) or RASTER_TAG in tags)
+    return as_raster(layers, about.bounds) if is_raster else layers

@@ -16,7 +16,7 @@ from overfly.imaging.feature_collection import read_features
 from overfly.imaging.grid import KM_PER_DEG
 from overfly.imaging.product import describe, smallest_image
 from overfly.imaging.provenance import Provenance
-from overfly.imaging.raster import NEAR_INFRARED, has_data
+from overfly.imaging.raster import NEAR_INFRARED, NO_INFRARED, WIDE_NODATA, has_data
 from overfly.model.jobs.job import beside
 from overfly.model.messaging.previews import COLOURS, Picture
 
@@ -93,10 +93,11 @@ def _image(product: bytes, about: Provenance, size: tuple[int, int]) -> _Drawing
     measures = values[:, :, :4] if about.bands[3:4] == (VEGETATION_CHANGE,) else values
     shown = has_data(measures, math.nan if about.nodata is None else float(about.nodata))
     keys: list[tuple[_Colour | None, str]] = []
-    if about.bands[:3] != ("red", "green", "blue") or about.data_type != "uint8":
+    has_bytes = about.data_type == "uint8" or about.nodata == WIDE_NODATA
+    if about.bands[:3] != ("red", "green", "blue") or not has_bytes:
         title, measured = about.bands[0], values[:, :, 0] * about.scales[0] + about.offsets[0]
         colours, keys = _on_ramp(measured, shown := shown & np.isfinite(measured))
-    elif about.bands[-1] == NEAR_INFRARED:
+    elif about.bands[-1] in (NEAR_INFRARED, NO_INFRARED):
         title, colours = "true colour", _brightened(values[:, :, :3], shown)
     else:
         title, colours = about.bands[:4][-1], values[:, :, :3]

@@ -9,13 +9,17 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import DTypeLike, NDArray
 
-from overfly.imaging.grid import Bounds, Grid
+from overfly.imaging.grid import Bounds, Grid, lon_stretch
 from overfly.model.jobs.job import Outline
 
 BANDS = 4
 FULL_REFLECTANCE = 400
 """The count that stands for a reflectance of 1. A band ends at 255, which only cloud, snow and salt exceed."""
 NEAR_INFRARED = "near infrared"
+NO_INFRARED = "no near infrared"
+"""The name of the fourth band, which is then empty, in a product of scenes that have only red, green and blue."""
+WIDE_NODATA = 256
+"""The no-data value of a raster's product if its pixels use all that 8 bits can hold. It then has 16."""
 
 Pixels = NDArray[np.uint8]
 """An image, indexed by row, column and band."""
@@ -42,6 +46,8 @@ class Shot(Struct, frozen=True, omit_defaults=True):
     """The share of the ordered ground that `cloud_percent` is of, if the fleet's scenes do not cover all of it."""
     wanted: Outline = ()
     """If the capture is another job's, the ground of it that this job may show. In the product it is the `outline`."""
+    lacks_infrared: bool = False
+    """Whether it shows a scene without near infrared. Only the cloud mask may use the green that stands in for that."""
 
 
 class Band(Struct, frozen=True, array_like=True):
@@ -99,7 +105,7 @@ class Raster(Struct, frozen=True):
 
     `pixels` is uint8, of shape (grid.height, grid.width, 4), and read-only in an input. The first three
     bands are red, green and blue, for people. The fourth is a measurement, named by `measure`. A pixel
-    without data is 0 in all bands; any other is 1 or more in all.
+    without data is 0 in all four bands. In any other pixel, a 0 is a value like the rest.
     """
 
     pixels: Pixels
@@ -127,6 +133,13 @@ class Raster(Struct, frozen=True):
         return {shot: self.grid.pixel_deg(shot.lat) for shot in self.shots}
 
     @property
+    def pixel_ground(self) -> float:
+        """How much ground one pixel covers, in square degrees of latitude."""
+        grid, lat = self.grid, (self.area.south + self.area.north) / 2
+        square_deg = grid.lon_per_column * grid.lat_per_row - grid.lon_per_row * grid.lat_per_column
+        return abs(square_deg) / lon_stretch(lat)
+
+    @property
     def fits_its_area(self) -> bool:
         """Whether the grid is north-up, and its edges lie within half a pixel of the area's."""
         if not self.grid.is_north_up:
@@ -142,6 +155,8 @@ class Raster(Struct, frozen=True):
         """The same pixels, with what each band means."""
         is_natural = self.measure == NEAR_INFRARED
         bands = _REFLECTANCES if is_natural else (*_COLOURS, Band(self.measure, self.scale, self.offset))
+        if is_natural and self.shots and all(shot.lacks_infrared for shot in self.shots):
+            bands = (*bands[:3], Band(NO_INFRARED))
         if self.quality is not None:
             return Layers(np.dstack([self.pixels, self.quality]), self.grid, (*bands, QUALITY), 0, self.shots)
         return Layers(self.pixels, self.grid, bands, 0, self.shots)

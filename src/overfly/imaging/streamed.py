@@ -17,7 +17,7 @@ from overfly.imaging.clipping import ordered
 from overfly.imaging.cog import cog_head, level_shapes, tile_count, tile_shape
 from overfly.imaging.encoding import encode
 from overfly.imaging.grid import grid_over
-from overfly.imaging.raster import BANDS, Raster, Shot
+from overfly.imaging.raster import BANDS, Raster, Shot, as_pixels
 
 _STRIP_PIXELS = 1 << 18
 _IMAGE_SHARE = 3 / 4
@@ -75,6 +75,8 @@ def _tiled(earth: Earth, frame: Raster, time_s: float, epoch: datetime) -> Strea
                     tile[:rows, :columns] = earth.seen(window, time_s)
                     if frame.shots[0].outline:
                         tile[:rows, :columns] *= ordered(window, frame.shots)
+                    if frame.shots[0].lacks_infrared:
+                        as_pixels(tile)[..., 3] = 0
                     yield tile.tobytes()
 
     present = [[True] * tile_count(*shape) for shape in shapes]

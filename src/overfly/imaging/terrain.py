@@ -97,6 +97,14 @@ class Terrain:
     def as_of_s(self, time_s: float) -> float:
         return time_s
 
+    def unstated(self, grid: Grid, time_s: float, *, earlier: bool = False) -> NDArray[np.bool_]:
+        return np.zeros((grid.height, grid.width), np.bool_)
+
+    def lacks_infrared(self, grid: Grid, time_s: float) -> bool:
+        return False
+
+    may_lack_infrared = lacks_infrared
+
     def tags(self, grid: Grid, time_s: float) -> dict[str, str]:
         return {}
 

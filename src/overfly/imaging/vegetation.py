@@ -1,4 +1,4 @@
-"""The vegetation index, NDVI, and when a difference in it can be told from noise and the blur of resampling."""
+"""The vegetation index, NDVI, and when a difference in it can be told from noise, haze and the blur of resampling."""
 
 from itertools import product
 from typing import Any
@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from overfly.imaging.packed import band
-from overfly.imaging.raster import Words, as_pixels
+from overfly.imaging.raster import FULL_REFLECTANCE, Words, as_pixels
 from overfly.orbits.kernel import checked_kernel
 
 CHANGE_THRESHOLD = 32
@@ -16,6 +16,8 @@ _LEAST_BLURRED = CHANGE_THRESHOLD * 3 // 4
 """What must be left of a change after blurring, which weakens the edge of a real one. See `journal/change.md`."""
 _NOISE = 2
 """By how many counts rounding and the light in a shadow may shift a band. That matters only on dark ground."""
+_DIMMEST_CLOUD = FULL_REFLECTANCE // 2
+"""Haze that was thick enough to hide the ground would have at least so many counts in each band."""
 _BLOCK = 512
 """Blurring takes much memory, so it goes over about so many rows and columns at a time."""
 
@@ -38,6 +40,18 @@ def _at_most(word: int, way: int) -> int:
     """Return the highest `vegetation` that noise could hide in a pixel, or with a `way` of -1 the lowest."""
     red, infrared = max(band(word, 0) - way * _NOISE, 0), max(band(word, 3) + way * _NOISE, 0)
     return int(256 * max(infrared - red, 0) // max(infrared + red, 1))
+
+
+def may_be_haze(clear: Words, pale: Words) -> NDArray[np.bool_]:
+    """Return which pixels of `pale` look, in every band, like those of `clear` under haze.
+
+    Haze takes each band the same share of the way to the white of a cloud, and red tells that share.
+    Bluish haze adds more to green and blue, but none adds more to near infrared than to red.
+    """
+    ground, seen = (as_pixels(np.ascontiguousarray(words)).astype(np.int32) for words in (clear, pale))
+    added, room = seen - ground, _DIMMEST_CLOUD - ground
+    least = np.minimum(added[..., :1] / np.maximum(room[..., :1], 1) * room, added[..., :1])
+    return np.asarray((added >= least - _NOISE).all(axis=-1) & (added[..., 3] <= added[..., 0] + _NOISE))
 
 
 def unresolved(

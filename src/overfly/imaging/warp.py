@@ -1,4 +1,8 @@
-"""Resamples images from one grid to another: bilinearly, or by nearest neighbour next to a pixel without data."""
+"""Resamples images from one grid to another.
+
+Reflectances are blended bilinearly, except next to a pixel without data. Any other measure may be a class or a mask,
+between whose values there are none, so it is copied from the nearest pixel.
+"""
 
 import math
 from collections.abc import Iterator
@@ -25,7 +29,7 @@ _Step = tuple[int, int]
 def resample(source: Raster, grid: Grid) -> Words:
     """Return `source` resampled onto `grid`. The two grids' origins must be on the same side of the antimeridian."""
     canvas = blank(grid)
-    _paint_window(canvas, grid, source, 0.0, (0, grid.height, 0, grid.width))
+    _paint_window(canvas, grid, source, 0.0, (0, grid.height, 0, grid.width), source.measure == NEAR_INFRARED)
     if grid.is_north_up:
         paint_rim(canvas, grid, source)
     return canvas
@@ -41,15 +45,15 @@ def thinned_for(source: Raster, grid: Grid) -> Raster:
     return source
 
 
-def paint(canvas: Words, grid: Grid, source: Raster) -> Borrowed:
+def paint(canvas: Words, grid: Grid, source: Raster, *, blends: bool = True) -> Borrowed:
     """Draw `source`, cropped to its area, onto `canvas`, whose `grid` is north-up. Pixels without data are skipped."""
-    area = source.area
+    area, blends = source.area, blends and source.measure == NEAR_INFRARED
     is_speck = area.east - area.west < grid.lon_per_column and area.south - area.north > grid.lat_per_row
     for turn_deg, window in windows(grid, area):
         if is_speck:
-            _paint_speck(canvas, source, window)
+            _paint_speck(canvas, source, window, blends)
         else:
-            _paint_window(canvas, grid, source, turn_deg, window)
+            _paint_window(canvas, grid, source, turn_deg, window, blends)
     return paint_rim(canvas, grid, source)
 
 
@@ -85,16 +89,18 @@ def _span(start: float, end: float, size: int) -> tuple[int, int]:
     return first, min(max(math.ceil(end - 0.5), first + 1), size)
 
 
-def _paint_speck(canvas: Words, source: Raster, window: Window) -> None:
-    """Paint a source that is smaller than a pixel, as in a mosaic across a continent, in its mean colour."""
+def _paint_speck(canvas: Words, source: Raster, window: Window, blends: bool) -> None:
+    """Paint a source that is smaller than a pixel, as in a mosaic across a continent, in one colour."""
     data = source.pixels[source.has_data]
     if len(data):
         top, bottom, left, right = window
-        mean = data.sum(axis=0, dtype="int64") // len(data)
-        canvas[top:bottom, left:right] = int.from_bytes(bytes(mean.tolist()), "little")
+        colour = data.sum(axis=0, dtype="int64") // len(data) if blends else data[len(data) // 2]
+        canvas[top:bottom, left:right] = int.from_bytes(bytes(colour.tolist()), "little")
 
 
-def _paint_window(canvas: Words, grid: Grid, source: Raster, turn_deg: float, window: Window) -> None:
+def _paint_window(
+    canvas: Words, grid: Grid, source: Raster, turn_deg: float, window: Window, blends: bool
+) -> None:
     old = source.grid
     scale = _ONE / (old.lon_per_column * old.lat_per_row - old.lon_per_row * old.lat_per_column)
 
@@ -109,12 +115,14 @@ def _paint_window(canvas: Words, grid: Grid, source: Raster, turn_deg: float, wi
     )
     across = in_source(grid.lon_per_column, grid.lat_per_column)
     down = in_source(grid.lon_per_row, grid.lat_per_row)
-    _warp(canvas, source.words, window, first, across, down)
+    _warp(canvas, source.words, window, first, across, down, blends)
 
 
 @checked_kernel
-def _warp(canvas: Words, source: Words, window: Window, first: _Step, across: _Step, down: _Step) -> None:
-    """Resample `source` bilinearly into the rectangle `window` of `canvas`.
+def _warp(
+    canvas: Words, source: Words, window: Window, first: _Step, across: _Step, down: _Step, blends: bool
+) -> None:
+    """Resample `source` into the rectangle `window` of `canvas`.
 
     `first` is where the canvas's first pixel lies in the source, and `across` and `down` are the steps per column and
     row. Each row takes several loops, because the compiler vectorises the arithmetic only if the look-ups are separate.
@@ -142,7 +150,7 @@ def _warp(canvas: Words, source: Words, window: Window, first: _Step, across: _S
             a, b, c, d = corners[0, i], corners[1, i], corners[2, i], corners[3, i]
             upper, lower = mix(spread(a), spread(b), x - 128 & 255), mix(spread(c), spread(d), x - 128 & 255)
             nearest = (a if x & 128 else b) if y & 128 else (c if x & 128 else d)
-            word = gather(mix(upper, lower, y - 128 & 255)) if min(a, b, c, d) else nearest
+            word = gather(mix(upper, lower, y - 128 & 255)) if (min(a, b, c, d) != 0) & blends else nearest
             inside = (x >= 0) & (x >> 8 < width) & (y >= 0) & (y >> 8 < height)
             words[i] = word * inside
         line = canvas[row, left:right]

@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from overfly.imaging.camera import window_of
 from overfly.imaging.grid import Bounds, Grid
-from overfly.imaging.raster import Shot
+from overfly.imaging.raster import NEAR_INFRARED, Raster, Shot
 from overfly.imaging.warp import windows
 from overfly.model.jobs.job import beside
 
@@ -42,3 +42,9 @@ def covered_by(shot: Shot, grid: Grid) -> Iterator[Box]:
         yield from boxes_of(window_of(shot), grid, 1 if shot.outline else 0)
     else:
         yield slice(0, grid.height), slice(0, grid.width)
+
+
+def infrared_gaps(raster: Raster) -> list[Box]:
+    """Return the rows and columns in which a raster's near infrared was not measured."""
+    lacking = (shot for shot in raster.shots if shot.lacks_infrared and raster.measure == NEAR_INFRARED)
+    return [box for shot in lacking for box in covered_by(shot, raster.grid)]

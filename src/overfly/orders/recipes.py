@@ -16,7 +16,18 @@ from overfly.model.codec import Extensible
 from overfly.model.errors import InputError
 from overfly.model.inputs.fields import Latitude, Longitude, shown, suggestion
 from overfly.model.inputs.parameters import Parameters, Value, arguments_of, parameters_of
-from overfly.model.jobs.job import CAPTURE, CLOUD_MASK, DOWNLINK, MOSAIC, IfCloudy, Job, PastTime, Start, Step
+from overfly.model.jobs.job import (
+    CAPTURE,
+    CLOUD_MASK,
+    DOWNLINK,
+    MOSAIC,
+    PRODUCT,
+    IfCloudy,
+    Job,
+    PastTime,
+    Start,
+    Step,
+)
 from overfly.model.jobs.job_format import DAYLIGHT_DEG, DEFAULT_DEADLINE_S
 from overfly.orders.opportunity import NamedOverflight
 
@@ -214,12 +225,32 @@ def new_key(recipe: str) -> str:
     return f"{recipe}-{secrets.token_hex(5)}"
 
 
-def recipe_of(job: Job, each_tile: Container[str] = (), among: Container[str] = RECIPES) -> str | None:
-    """Return the name of the recipe that ends as `job` does, if it is `among` these.
+def makers_of(job: Job) -> tuple[set[str], set[str]]:
+    """Return the recipes whose pixels or finds a job's product has, and the keys of the products that it passes on.
 
-    This also classifies jobs that were written by hand.
+    A mosaic only puts its inputs together, so a mosaic of changes is a `change`.
     """
-    last = job.step[job.product]
-    before = {job.step[source].op for source in last.inputs}
-    op = min(before) if last.op == MOSAIC and len(before) == 1 and min(before) in each_tile else last.op
-    return op if op in among else None
+    recipes, keys, behind = set[str](), set[str](), {job.product}
+    for step in (step for step in reversed(job.steps) if step.id in behind):
+        if step.op in (MOSAIC, *_FOR_EACH_TILE.values()):
+            behind.update(step.inputs)
+        elif step.op == PRODUCT and not step.outline:
+            keys.add(step.job)
+        else:
+            recipes.add(MOSAIC if step.op in (CAPTURE, PRODUCT) else step.op)
+    return recipes, keys
+
+
+def recipe_of(job: Job) -> str | None:
+    """Return the name of the one of `RECIPES` that ends as `job` does, even if that was written by hand."""
+    return op if (op := job.step[job.product].op) in RECIPES else None
+
+
+def collection_of(job: Job, among: Container[str], passed_on: Iterable[str] = ()) -> str | None:
+    """Return the recipe whose kind of product a job has, if there is just one and it is `among` these.
+
+    `passed_on` has the recipes of the products that `makers_of` names.
+    """
+    op = job.step[job.product].op
+    recipes = makers_of(job)[0].union(passed_on) if op == MOSAIC else {op}
+    return min(recipes) if len(recipes) == 1 and min(recipes) in among else None

@@ -44,7 +44,7 @@ from overfly.model.jobs.job import CAPTURE, UNDER_WAY, Answer, Job, Quote
 from overfly.model.jobs.job_format import GEOJSON, has_fingerprint, planned_type
 from overfly.model.timeouts import HUNG_WALL_S, POLL_WALL_S
 from overfly.orders.areas import Tile
-from overfly.orders.recipes import recipe_of
+from overfly.orders.recipes import makers_of, recipe_of
 from overfly.orders.stac import COG_TYPE
 
 MAX_PER_PAGE = 50
@@ -167,7 +167,8 @@ class Orders:
         """Return the history of an order, or None. An answer with one of the codes `failing` is raised."""
         history = await awaited(self._service.history(key, holder_of(request)))
         if isinstance(history, JobHistory):
-            return history if recipe_of(history.job, self._service.fleet.each_tile) else None
+            is_detection = not makers_of(history.job)[0].isdisjoint(self._service.fleet.each_tile)
+            return history if recipe_of(history.job) and not is_detection else None
         if history.code in failing:
             raise Failure(history)
         return JobHistory(history.record, Job(key, ()), (), (), ()) if history.record else None

@@ -20,14 +20,17 @@ from overfly.aio.waiting import in_time
 from overfly.desk.catalogue.index import INDEX_ERRORS, Index, Item, Listing, Search, facts_of, is_damage
 from overfly.desk.desk import Desk
 from overfly.desk.failures import OnBug, contained
+from overfly.imaging.change_bands import VEGETATION_CHANGE
 from overfly.imaging.footprints import footprint
+from overfly.imaging.raster import NEAR_INFRARED, NO_INFRARED
 from overfly.model.errors import Unavailable
 from overfly.model.jobs.history import JobHistory
-from overfly.model.jobs.job import CAPTURE, JobRecord
+from overfly.model.jobs.job import CAPTURE, MOSAIC, Job, JobRecord
 from overfly.model.timeouts import CALL_WALL_S, HUNG_WALL_S, SILENT_WALL_S, STUCK_WALL_S
 from overfly.orders.geojson import bbox_of
-from overfly.orders.recipes import recipe_of
+from overfly.orders.recipes import collection_of, makers_of
 
+_RECIPE_BY_BAND = {NEAR_INFRARED: MOSAIC, NO_INFRARED: MOSAIC, VEGETATION_CHANGE: "change"}
 T = TypeVar("T")
 OTHER = "other"
 """The collection of the products that no recipe of the fleet's makes."""
@@ -116,6 +119,7 @@ class CatalogueKeeper:
                 history = await self._ground.history(key)
                 if record.removed or (history and (history.record.removed or history.is_thinned)):
                     return None
+                passed_on = await self._passed_on(history.job) if history else None
                 with (
                     suppress(Unavailable),
                     contained(self._on_bug, f"the product of {key!r}"),
@@ -123,16 +127,35 @@ class CatalogueKeeper:
                 ):
                     item = await in_time(self._ground.item(key), patience_wall_s)
                     return self._checked(
-                        record, history, item or self._sketch(record, history), is_sketch=False
+                        record, history, passed_on, item or self._sketch(record, history), is_sketch=False
                     )
-                return self._checked(record, history, self._sketch(record, history), is_sketch=True)
+                return self._checked(
+                    record, history, passed_on, self._sketch(record, history), is_sketch=True
+                )
         return None
 
+    async def _passed_on(self, job: Job) -> set[str] | None:
+        """Return the recipes of the products that a job puts together, or None if one's history is gone."""
+        recipes, keys, seen = set[str](), makers_of(job)[1], set[str]()
+        while keys := keys - seen:
+            seen.add(key := keys.pop())
+            if (history := await self._ground.history(key)) is None or history.is_thinned:
+                return None
+            own, further = makers_of(history.job)
+            recipes, keys = recipes | own, keys | further
+        return recipes
+
     def _checked(
-        self, record: JobRecord, history: JobHistory | None, item: Item, *, is_sketch: bool
+        self,
+        record: JobRecord,
+        history: JobHistory | None,
+        passed_on: set[str] | None,
+        item: Item,
+        *,
+        is_sketch: bool,
     ) -> Listing:
-        fleet = self._ground.fleet
-        recipe = recipe_of(history.job, fleet.each_tile, fleet.resolution_m) if history else None
+        recipes = _by_bands(item) if passed_on is None else passed_on
+        recipe = collection_of(history.job, self._ground.fleet.resolution_m, recipes) if history else None
         item = item | {"collection": recipe or OTHER}
         listing = Listing(record.owner, item, is_sketch, record.ended_s or 0)
         facts_of(listing)  # Within the index, its error would undo the whole batch.
@@ -166,3 +189,9 @@ class CatalogueKeeper:
             "properties": {"datetime": start, "start_datetime": start, "end_datetime": end},
             "assets": {"product": {"roles": ["data"]}},
         }
+
+
+def _by_bands(item: Item) -> set[str]:
+    """Return the recipe of a picture as its fourth band names it. That cannot tell which plug-in has made one."""
+    bands = [band["name"] for band in item.get("assets", {}).get("product", {}).get("bands", ())]
+    return {_RECIPE_BY_BAND.get("".join(bands[3:4]), OTHER)}

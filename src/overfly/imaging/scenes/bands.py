@@ -9,6 +9,7 @@ from collections.abc import Sequence
 
 import rasterio
 
+from overfly.imaging.raster import NO_INFRARED
 from overfly.imaging.scenes.header import LANDSAT_7, LANDSAT_8, SENTINEL_2, Header, Unsettled
 
 COLOURS = ("red", "green", "blue", "nir")
@@ -36,7 +37,7 @@ def bands_of(file: rasterio.DatasetReader, header: Header, given: Sequence[str] 
     elif any(header.band_names):
         names, is_whole = (
             header.band_names,
-            file.count == 3 or header.band_names[3:] in (["alpha"], ["Alpha"]),
+            file.count == 3 or header.band_names[3:] in (["alpha"], ["Alpha"], [NO_INFRARED]),
         )
         is_whole |= meanings[3:] == ["alpha"] and not names[3]
     else:

@@ -21,13 +21,13 @@ from rasterio.warp import reproject, transform_bounds
 from overfly.imaging.change_bands import VEGETATION_CHANGE
 from overfly.imaging.clouds import is_cloud
 from overfly.imaging.grid import Bounds, Grid
-from overfly.imaging.raster import FULL_REFLECTANCE, NEAR_INFRARED, Raster, Words, as_pixels
+from overfly.imaging.raster import FULL_REFLECTANCE, NEAR_INFRARED, NO_INFRARED, Raster, Words, as_pixels
 from overfly.imaging.scenes.bands import COLOURS, bands_of
 from overfly.imaging.scenes.dates import date_of
 from overfly.imaging.scenes.ends import check_end
 from overfly.imaging.scenes.header import Header, Unsettled
 from overfly.imaging.scenes.resampling import affine_of, averaged, reach_of_a_mean
-from overfly.imaging.scenes.values import DTYPES, check_alpha, check_values, coding_of
+from overfly.imaging.scenes.values import DTYPES, check_alpha, check_cloud_values, check_values, coding_of
 from overfly.imaging.scenes.views import views_of
 from overfly.imaging.shares import as_shares
 from overfly.imaging.vegetation import CHANGE_THRESHOLD
@@ -44,11 +44,13 @@ _MOST_BLENDED = CHANGE_THRESHOLD / 256 / 3
 _MOST_CLOUD = 3
 """A pixel is clear if stated cloud covers at most so many 255ths of it."""
 INFRARED_TAG = "OVERFLY_NEAR_INFRARED"
-"""The tag in which a product says whether green has stood in for its near infrared."""
-MEASURED, GREEN, MIXED, UNKNOWN = "measured", "green", "partly green", "unknown"
+"""The tag in which a product says whether its scenes had near infrared."""
+MEASURED, ABSENT, MIXED, UNKNOWN = "measured", "absent", "partly absent", "unknown"
 """What a scene has for near infrared. Pixels cannot tell: measured bands may be equal, and resampling blends a copy."""
+_STATED = {it: it for it in (MEASURED, ABSENT, MIXED)} | {"green": ABSENT, "partly green": MIXED}
+"""What the tag may say. Up to release 0.4.0, a product had a copy of green where it now has no data."""
 _INFRARED_TROUBLES = {
-    GREEN: "has no near infrared, so it shows no vegetation index. An operator must give it that band",
+    ABSENT: "has no near infrared, so it shows no vegetation index. An operator must give it that band",
     MIXED: "was made of scenes with and without near infrared. An operator must put those in its place",
     UNKNOWN: f"does not say whether its near infrared was measured. An operator must give it the tag {INFRARED_TAG}",
 }
@@ -78,12 +80,15 @@ class Scene:
                 self._header = header = Header.of(path, file)
                 bands = _bands_of(file, header, keys)
                 has_infrared = len(bands) == len(COLOURS)
-                self._bands = bands if has_infrared else [*bands, bands[1]]
-                self._is_own = file.descriptions[3:] == (NEAR_INFRARED,) and file.dtypes[0] == "uint8"
+                self._is_own = (
+                    file.descriptions[3:] in ((NEAR_INFRARED,), (NO_INFRARED,)) and file.dtypes[0] == "uint8"
+                )
                 stated = header.tags.get(INFRARED_TAG, UNKNOWN if self._is_own else MEASURED)
-                stated = stated if stated in (MEASURED, GREEN, MIXED) else UNKNOWN
-                self.infrared = stated if has_infrared else GREEN
-                self._alpha, self._nodata = _alpha_of(file, self._bands), file.nodata or 0
+                self.infrared = _STATED.get(stated, UNKNOWN) if has_infrared or stated == MIXED else ABSENT
+                self.lacks_infrared, self.states_cloud = self.infrared in (ABSENT, MIXED), bool(keys.cloud)
+                self._bands = [*bands[:3], bands[1]] if self.lacks_infrared else bands
+                mask = [keys.cloud.band] if isinstance(keys.cloud, CloudMask) else []
+                self._alpha, self._nodata = _alpha_of(file, [*bands, *mask]), file.nodata or 0
                 _check_cloud(file, self._bands, keys)
                 self._codings = [coding_of(file, header, band, keys) for band in self._bands]
                 west, south, east, north = self._degrees(file)
@@ -102,7 +107,7 @@ class Scene:
         )
         coding = self._codings[0]
         cloud = f"in band {mask.band}" if isinstance(mask := self._keys.cloud, CloudMask) else mask
-        stated = f"; cloud {cloud}" if cloud else ""
+        stated = "; no near infrared" * self.lacks_infrared + (f"; cloud {cloud}" if cloud else "")
         return f"bands {bands}; reflectance = value * {coding.scale:g} {coding.offset:+g}{stated}"
 
     @cached_property
@@ -121,6 +126,8 @@ class Scene:
                 if self._alpha and self._keys.bands is None and len(set(self._bands)) < len(COLOURS):
                     check_alpha(file, self._alpha)
                 check_values(file, self._bands, self._codings)
+                if isinstance(self._keys.cloud, CloudMask):
+                    check_cloud_values(file, self._keys.cloud)
         except _GDAL_ERRORS as error:
             raise InputError(f"{self.place} is damaged ({error}). Copy it again.") from error
 
@@ -207,7 +214,8 @@ class Scene:
             return None if mask is None else np.zeros((grid.height, grid.width), np.bool_)
         fine = self.finer(grid) or grid
         values = np.nan_to_num(self._warped([mask.band], fine, Resampling.nearest)[0], nan=self._nodata)
-        cloud = np.isin(values, mask.values) if mask.values else (values != 0) & (values != self._nodata)
+        is_marked = (values != 0) & (values != self._nodata) & ~np.isnan(values)
+        cloud = np.isin(values, mask.values) if mask.values else is_marked
         if fine is grid:
             return np.asarray(cloud)
         return averaged(Raster(as_pixels(as_shares(cloud)), fine, self.bounds), grid) & 255 > _MOST_CLOUD

@@ -3,16 +3,18 @@
 import math
 import re
 from contextlib import suppress
+from itertools import product
 from typing import NamedTuple
 
 import numpy as np
 import rasterio
 from numpy.typing import NDArray
+from rasterio.windows import Window
 
 from overfly.imaging.raster import FULL_REFLECTANCE
 from overfly.imaging.scenes.bands import COLOURS, has_sensors_bands
 from overfly.imaging.scenes.header import Header, Unsettled
-from overfly.model.fleets.fleet import SceneKeys
+from overfly.model.fleets.fleet import CloudMask, SceneKeys
 
 _COUNTS = "uint8", "uint16", "int16", "uint32", "int32"
 DTYPES = (*_COUNTS, "float32", "float64")
@@ -23,6 +25,11 @@ _SCALE_KEY = (
 _PICTURE_KEY = f"scale = {1 / FULL_REFLECTANCE}  # this keeps a picture's colours as they are\noffset = 0"
 _MASK_VALUES = 0, 1, 255, 65_535
 _SAMPLE_SIDE = 128
+_PATCHES = 5
+"""A mask is sampled in so many patches each way, and not from an overview, which may have blended its classes."""
+_CLASSES_KEY = (
+    "values = [3, 8, 9, 10] }  # each whole value that means cloud or its shadow; these are Sentinel-2's SCL"
+)
 _DARKEST, _BRIGHTEST = 0.03, 255 / FULL_REFLECTANCE
 """No daylit scene is all darker than the first reflectance. The camera shows all above the second as white."""
 _SNOW = 1.5
@@ -90,6 +97,35 @@ def check_alpha(file: rasterio.DatasetReader, band: int) -> None:
             f"marks band {band} as alpha, though it holds more than a mask",
             'bands = ["red", "green", "blue", "nir"]  # in the file\'s order, with "alpha" if it is that',
         )
+
+
+def check_cloud_values(file: rasterio.DatasetReader, mask: CloudMask) -> None:
+    """Raise `Unsettled` if a sample of the band that marks cloud refutes the keys by which it would be read."""
+    starts = (
+        set(np.linspace(0, max(size - _SAMPLE_SIDE, 0), _PATCHES, dtype=int).tolist())
+        for size in (file.width, file.height)
+    )
+    patches = (
+        file.read(mask.band, window=Window(*at, _SAMPLE_SIDE, _SAMPLE_SIDE)) for at in product(*starts)
+    )
+    found = np.unique(np.concatenate([patch.ravel() for patch in patches]))
+    marks = found[np.isfinite(found) & (found != 0) & (found != (file.nodata or 0))]
+    seen = f"has values such as {', '.join(f'{it:g}' for it in marks[:6])} in band {mask.band}"
+    key = f"cloud = {{ band = {mask.band}, {_CLASSES_KEY}"
+    if (marks % 1).any():
+        raise Unsettled(
+            f"{seen}, which are no classes. Write that band again without scaling or blending", key
+        )
+    is_plain_mask = len(marks) < 2 and np.isin(marks, _MASK_VALUES).all()
+    if not mask.values and not is_plain_mask:
+        raise Unsettled(f"{seen}, and does not say which of them are cloud", key)
+    if (
+        mask.values
+        and len(marks)
+        and max(mask.values) < 256 < np.median(marks)
+        and not np.isin(mask.values, found).any()
+    ):
+        raise Unsettled(f"{seen}, which are flags. `values` must list whole values, and not bits", key)
 
 
 def check_values(file: rasterio.DatasetReader, numbers: list[int], codings: list[Coding]) -> None:

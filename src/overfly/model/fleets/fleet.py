@@ -339,7 +339,7 @@ class CloudMask(Table, frozen=True):
     band: Annotated[int, Meta(ge=1, le=1000)]
     """Its number, counted from 1."""
     values: Annotated[tuple[Annotated[int, Meta(ge=0, le=2**24)], ...], Meta(max_length=1000)] = ()
-    """The values that stand for cloud, such as `[8, 9, 10]` in Sentinel-2's SCL. By default all but 0 do."""
+    """The values that stand for cloud, such as `[8, 9, 10]` in Sentinel-2's SCL. A mask of 0 and 1 needs none."""
 
 
 class SceneKeys(Table, frozen=True):

@@ -1,0 +1,49 @@
+"""Joins finished products into one picture. It copies their pixels, so it has their values and their resolution."""
+
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from overfly.imaging.camera import window_of
+from overfly.imaging.change_bands import Quality
+from overfly.imaging.grid import MAX_EMPTY_PIXELS, Bounds, Grid, grid_of, union
+from overfly.imaging.operations import MOST_ENLARGED, Context, drawn_together
+from overfly.imaging.raster import Raster, as_pixels, blank
+from overfly.imaging.warp import paint
+
+_MOST_GROWTH = 2
+"""A picture has at most so many times the pixels that its parts have, or that were planned for it."""
+
+
+def join(parts: Sequence[Raster], context: Context) -> Raster:
+    """Return the picture of `parts`, with later ones on top. `context` has the pixels that were planned for them."""
+    area = union([part.area for part in parts])
+    planned = context.grid_over(area)
+    grid = next(_affordable_grids(parts, area, planned), planned)
+    picture = drawn_together(parts, parts, grid, grid.bounds, blends=False)
+    if any(part.quality is None for part in parts):
+        return picture
+    reasons = blank(grid)
+    for part in parts:
+        paint(reasons, grid, replace(part, pixels=as_pixels(np.array(part.quality, np.uint32))), blends=False)
+    return replace(picture, quality=np.where(picture.has_data, Quality.COMPARED, reasons).astype(np.uint8))
+
+
+def _affordable_grids(parts: Sequence[Raster], area: Bounds, planned: Grid) -> Iterator[Grid]:
+    """Yield the grids with the pixels of a part, finest first, that do not enlarge the others too much.
+
+    A very small part has far finer pixels than the rest, so that it has enough of them.
+    """
+    parts = sorted(parts, key=lambda part: part.pixel_ground)
+    grounds = [sum(it.ground for it in dict.fromkeys(map(window_of, part.shots))) for part in parts]
+    shown = sum(ground / part.pixel_ground for ground, part in zip(grounds, parts, strict=True))
+    held = sum(part.words.size for part in parts)
+    most = min(
+        max(MOST_ENLARGED * held, _MOST_GROWTH * planned.width * planned.height), held + MAX_EMPTY_PIXELS
+    )
+    for first, finest in enumerate(parts):
+        per_column = min(part.grid.lon_per_column for part in parts[first:])
+        grid = grid_of(area, per_column, min(-part.grid.lat_per_row for part in parts[first:]))
+        if sum(grounds) / finest.pixel_ground <= _MOST_GROWTH * shown and grid.width * grid.height <= most:
+            yield grid

@@ -1,0 +1,46 @@
+"""Turns a raster into the bands of its product, and back.
+
+A raster's pixel has no data only if all its bands are 0, but a GeoTIFF has one no-data value for each band by
+itself. So a raster in which 0 is a value gets another no-data value, which none of its pixels has.
+"""
+
+import numpy as np
+from msgspec.structs import replace
+
+from overfly.imaging.grid import Bounds
+from overfly.imaging.raster import BANDS, NEAR_INFRARED, NO_INFRARED, WIDE_NODATA, Layers, Raster
+from overfly.imaging.windows import infrared_gaps
+
+RASTER_TAG = "OVERFLY_RASTER"
+"""The tag by which a product with a no-data value other than 0 says that it is a raster, and not layers."""
+
+
+def as_stored(raster: Raster) -> Layers:
+    """Return the bands of a raster's product. Near infrared that was not measured has no data."""
+    layers = raster.layers
+    if np.count_nonzero(raster.pixels) < BANDS * np.count_nonzero(raster.words):
+        is_used = np.zeros(WIDE_NODATA, np.bool_)
+        is_used[raster.pixels] = True
+        nodata = int(max(np.flatnonzero(~is_used), default=WIDE_NODATA))
+        values = layers.values.astype(np.min_scalar_type(nodata))
+        values[~raster.has_data] = nodata
+        layers = replace(layers, values=values, nodata=nodata)
+    if gaps := infrared_gaps(raster):
+        layers = replace(layers, values=layers.values.copy())
+        for box in gaps:
+            layers.values[box][..., BANDS - 1] = layers.nodata
+    return layers
+
+
+def as_raster(stored: Layers, area: Bounds) -> Raster:
+    """Return the raster for which `as_stored` gave these bands."""
+    values, fourth = stored.values[..., :BANDS], stored.bands[BANDS - 1]
+    pixels = np.array(np.where(values == stored.nodata, 0, values) if stored.nodata else values, np.uint8)
+    quality = stored.values[..., BANDS] if len(stored.bands) > BANDS else None
+    raster = Raster(pixels, stored.grid, area, shots=stored.shots, quality=quality)
+    if fourth.name not in (NEAR_INFRARED, NO_INFRARED):
+        raster = replace(raster, measure=fourth.name, scale=fourth.scale, offset=fourth.offset)
+    for box in infrared_gaps(raster):
+        pixels[box][..., BANDS - 1] = pixels[box][..., 1]
+    pixels.setflags(write=False)
+    return raster

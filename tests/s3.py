@@ -15,7 +15,6 @@ import pytest
 from obstore.exceptions import BaseError
 from obstore.store import S3Store
 
-from overfly.ground.products.tenancy import MARK
 from overfly.model.fleets.product_store import ProductStoreSettings
 from overfly.runtime.node.object_store import _client
 from tests.cluster.fleets import eventually
@@ -31,7 +30,14 @@ class Server(NamedTuple):
 
     def names(self) -> list[str]:
         """Return the names of the products' objects."""
-        return [found["path"] for found in self.store.list().collect() if not found["path"].endswith(MARK)]
+        return [name for name in self._all_names() if not name.endswith(".json")]
+
+    def names_outside_bin(self) -> list[str]:
+        every = self._all_names()
+        return [name for name in self.names() if f"{name.replace('/', '/bin/')}.json" not in every]
+
+    def _all_names(self) -> list[str]:
+        return [found["path"] for found in self.store.list().collect()]
 
 
 def write_keys(file: str, secret: str = SECRET) -> None:

@@ -26,4 +26,6 @@ Only the alert and the log said so at first, and a fleet on one machine seldom h
 
 **Left.** A snapshot that is resumed with its memory has the same `boot_id`. It is found only if the original has renewed the mark since.
 
-**Test.** `test_an_image_of_a_machine_has_another_place`, and `test_all_disks_may_be_replaced_within_a_minute`.
+**Later.** [A bin](../a-bin-and-known-stores.md) took the place of the boot's number.
+
+**Test.** `test_all_disks_may_be_replaced_within_a_minute`.

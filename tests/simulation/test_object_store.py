@@ -4,11 +4,11 @@ from pathlib import Path
 
 import pytest
 
-from overfly.ground.products.tenancy import LOOK_WALL_S, SETTLE_WALL_S
+from overfly.ground.products.sweep import SWEEP_S
+from overfly.ground.products.tenancy import LOOK_WALL_S, RENEW_WALL_S, SETTLE_WALL_S
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.ports import PRODUCTS
-from overfly.model.timeouts import HUNG_WALL_S
 from overfly.simulation.object_store import SimulatedObjectStore
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_accepted_loss import lose_the_records
@@ -17,6 +17,18 @@ from tests.simulation.test_removals import core, holders, remove
 from tests.swarm.removing import OBJECT_STORE, with_settings
 
 A_SWEEP_S = 3 * 3600
+SHORT_BIN_WALL_S = 2 * RENEW_WALL_S
+A_BIN_WALL_S = SHORT_BIN_WALL_S + 2 * RENEW_WALL_S
+"""The time in the bin is counted at the renewals of the mark."""
+
+
+@pytest.fixture(autouse=True)
+def short_bin(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("overfly.ground.products.bin.BIN_WALL_S", SHORT_BIN_WALL_S)
+
+
+def wait_for_the_bin(stage: Stage) -> None:
+    stage.run(A_BIN_WALL_S * stage.world.timeline.speed)
 
 
 def staged(folder: Path, *keys: str) -> Stage:
@@ -52,11 +64,10 @@ def test_a_deletion_spares_another_fleets_product_of_the_same_key_and_bytes(tmp_
     one, other = staged(tmp_path / "one"), staged(tmp_path / "other")
     other.world.bucket, other.world.store_owner = one.world.bucket, "other"
     for site in other.world.fleet.sites:
-        objects = other.world.machines[site].objects
-        objects._bucket, objects.owner = one.world.bucket, "other"
+        other.world.machines[site].objects.owner = "other"
     assert (product := until_moved(one)) == until_moved(other)
     remove(other, "deleted")
-    other.run(A_SWEEP_S)
+    wait_for_the_bin(other)
     assert answers(one) == {product} and len(one.world.bucket.objects) == 1
 
 
@@ -73,7 +84,7 @@ def test_an_object_without_an_owner_is_copied_into_the_fleets_folder_and_never_d
     assert answers(stage) == {product} and stage.all("failure", kind="product_lost") == []
     assert bucket.objects == owned | ownerless
     remove(stage, "deleted")
-    stage.run(600)
+    wait_for_the_bin(stage)
     assert bucket.objects == ownerless
 
 
@@ -92,6 +103,24 @@ def test_a_loss_is_reported_though_nobody_asks_and_ends_when_the_object_is_back(
     bucket.objects = good
     stage.run(A_SWEEP_S)
     assert answers(stage) == {product} and not any(core(stage, n).scrubber.missing for n in range(5))
+
+
+def test_a_store_of_any_size_is_read_whole_in_a_fixed_time(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Its tags show nothing, and each site looks after more than `READ_MB`."""
+    (same := Future[str]()).resolve("the same")
+    monkeypatch.setattr(SimulatedObjectStore, "tag", lambda *_: same)
+    monkeypatch.setattr("overfly.ground.products.object_sweep.READ_MB", 0)
+    monkeypatch.setattr("overfly.ground.products.object_sweep.READ_ALL_S", SWEEP_S, raising=False)
+    keys = [f"job {number}" for number in range(12)]
+    stage = staged(tmp_path, *keys)
+    while len({event["job"] for event in stage.all("uploaded")}) < len(keys):
+        stage.until("uploaded")
+    stage.run(900)
+    stage.world.bucket.objects = dict.fromkeys(stage.world.bucket.objects, b"rotten")
+    stage.run(SWEEP_S + 1800)
+    assert {key for event in stage.all("failure", kind="product_lost") for key in event["jobs"]} == set(keys)
 
 
 @pytest.mark.parametrize("is_in_parts", [False, True])
@@ -154,7 +183,7 @@ def test_an_object_that_cannot_be_put_or_deleted_is_reported_and_holds_up_no_oth
         refuse(patch, "delete", stuck)
         for key in "ab":
             remove(stage, "deleted", key)
-        stage.run(600)
+        wait_for_the_bin(stage)
         assert [stuck in name for name in bucket.objects] == [True] and core(stage).uploader.trouble
     stage.run(600)
     assert bucket.objects == {} and not core(stage).uploader.trouble
@@ -166,9 +195,8 @@ def test_an_upload_that_reaches_the_store_after_the_deletion_is_deleted_too(tmp_
     remove(stage, "deleted")
     stage.until("archived")
     stage.run(300)
-    assert bucket.objects == {}
     bucket.objects |= late
-    stage.run(3 * HUNG_WALL_S * stage.world.timeline.speed)
+    wait_for_the_bin(stage)
     assert bucket.objects == {}
 
 
@@ -200,5 +228,5 @@ def test_an_object_without_an_owner_that_two_fleets_have_stored_outlasts_ones_de
         stage.world.bucket.objects = shared
         stage.world.machines[stage.leader()].disk.put("uploaded products", "a", bytes(8), b"")
     remove(other, "deleted")
-    other.run(600)
+    wait_for_the_bin(other)
     assert answers(one) == {product}

@@ -149,8 +149,8 @@ def test_an_outage_of_the_store_only_puts_off_an_upload_and_a_deletion(stage: St
     stage.run(3600)
     assert stage.ask(stage.leader(), "product", "a").code == 410
     bucket.is_down = False
-    stage.run(300)
-    assert bucket.objects == {}
+    stage.run(900)
+    assert sum("/bin/" in name for name in bucket.marks) == 1
     stage.keeps_every_promise()
 
 

@@ -14,7 +14,7 @@ from random import Random
 from typing import Any
 from unittest.mock import patch
 
-from overfly.ground.products.objects import name_of
+from overfly.ground.products.objects import name_of, notice_of
 from overfly.ground.products.parts import parts_of, products_in
 from overfly.ground.products.tenancy import LOOK_WALL_S, SETTLE_WALL_S
 from overfly.ground.records.schema import EXPIRY, HEAD, TOMBSTONE, head_of, policy_of
@@ -181,8 +181,15 @@ class RemovalWatch:
         # A site deletes nothing from the store until a copy of its fleet would have shown itself.
         held_s = long_ago_s - (SETTLE_WALL_S + LOOK_WALL_S) * self._world.timeline.speed
         may_delete = max([0, *(fault.at + (fault.for_s or 0) for fault in self._trial.faults)]) < held_s
-        if may_delete and len(self._world.bucket.objects) > sum(it.part_count for it in kept if it):
-            yield "removal: the object store still has a removed product"
+        bucket, owner = self._world.bucket, self._world.store_owner
+        binned: set[str] = set()
+        for it in self._trial.records():
+            if it.delivery and notice_of(owner, it.key, it.delivery) in bucket.marks:
+                binned.update(name_of(owner, it.key, it.delivery, i) for i in parts_of(it.delivery))
+                if it.key not in self.removed_s:
+                    yield f"removal: the product of {it.key} is in the bin, though nobody has removed it"
+        if may_delete and len(bucket.objects.keys() - binned) > sum(it.part_count for it in kept if it):
+            yield "removal: the object store has a removed product that is not in the bin"
         for site in self._world.fleet.sites:
             machine = self._world.machines[site]
             for key in products_in(machine.disk.labels) if machine.running and is_settled else ():

@@ -18,6 +18,7 @@ from overfly.ground.network.calls import UNSURE
 from overfly.ground.network.slow_answers import SlowAnswers
 from overfly.ground.previews.keeper import PreviewKeeper
 from overfly.ground.products.checked import CheckedSegments
+from overfly.ground.products.known_stores import KnownStores, note_no_store
 from overfly.ground.products.object_sweep import ObjectSweep
 from overfly.ground.products.prompter import Prompter
 from overfly.ground.products.scrubber import Scrubber
@@ -27,7 +28,7 @@ from overfly.ground.products.taker import Taker
 from overfly.ground.products.tenancy import Tenancy
 from overfly.ground.products.unclaimed import removed_among
 from overfly.ground.products.uploader import Uploader
-from overfly.ground.products.uploads import Uploads
+from overfly.ground.products.uploads import Uploads, owners_in
 from overfly.ground.records.archive import Archive, SegmentLost
 from overfly.ground.records.archiver import Archiver
 from overfly.ground.records.catalogue import Catalogue
@@ -80,9 +81,18 @@ class SiteCore(StationCore):
         self.uploader: Uploader | None = None
         self._tenancy: Tenancy | None = None
         if host.objects is not None:
-            uploads = Uploads(host, host.objects, self._reaper.is_removed, self.products.note_loss)
-            self.products.uploads, self._tenancy = uploads, Tenancy(host, host.objects)
-            self.uploader = Uploader(host, self.products, uploads, self._tenancy, self.registry)
+            stores = KnownStores(host, host.objects, fleet.sites)
+            uploads = Uploads(host, stores, self._reaper.is_removed, self.products.note_loss)
+            self.products.uploads, self._tenancy = uploads, Tenancy(host, stores)
+            self.uploader = Uploader(
+                host,
+                self.products,
+                uploads,
+                stores,
+                self._tenancy,
+                self.registry,
+                lambda: self.scrubber.has_share,
+            )
         self.expiry = ExpiryService(self._removals)
         self.service = JobService(
             host,
@@ -254,7 +264,9 @@ class SiteCore(StationCore):
         spawn(self._surplus.work())
         if self.uploader and self.products.uploads:
             self.uploader.start()
-            spawn(ObjectSweep(self.host, self.membership, self.products.uploads).work())
+            spawn(ObjectSweep(self.host, self.membership, self.products.uploads, self.registry).work())
+        elif owners_in(self.host.disk.labels):
+            spawn(note_no_store(self.host))
         spawn(self._product_sweep.work())
 
     def jobs(self) -> list[str]:

@@ -17,6 +17,7 @@ from overfly.model.fleets.almanac import Almanac, FleetVersion
 from overfly.model.fleets.contact import Contact
 from overfly.model.fleets.file_description import FileDescription
 from overfly.model.fleets.fleet import Fleet, OpCost
+from overfly.model.fleets.product_store import ProductStoreSettings
 from overfly.model.future import Future
 from overfly.model.inputs.parameters import Parameters
 from overfly.model.jobs.plan import Output, PlanRequest, Proposal, Reservations
@@ -368,6 +369,9 @@ class ObjectStore(Protocol):
     """Named bytes on a server that all control sites share. A call fails with `Unavailable` after a bounded time."""
 
     @property
+    def settings(self) -> ProductStoreSettings: ...
+
+    @property
     def url(self) -> str: ...
 
     @property
@@ -376,10 +380,10 @@ class ObjectStore(Protocol):
 
     @property
     def place(self) -> str:
-        """A name for where this site's own data lies. No copy has it, even an image of the whole machine.
+        """A name for where this site's own data lies. It outlasts a reboot, so only an image of a disk has it too."""
 
-        So it also changes when the machine restarts.
-        """
+    def another(self, settings: ProductStoreSettings) -> "ObjectStore":
+        """Return this site's connection to another store."""
 
     def put(self, name: str, data: bytes) -> Future[None]: ...
 

@@ -2,12 +2,12 @@
 
 import hashlib
 from collections.abc import Callable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from typing import TypeVar
 
-from overfly.ground.products.tenancy import MARK
 from overfly.model.errors import Unavailable
+from overfly.model.fleets.product_store import ProductStoreSettings
 from overfly.model.future import Future
 from overfly.model.ports import Clock
 from overfly.model.timeouts import POLL_WALL_S
@@ -20,6 +20,7 @@ class Bucket:
     objects: dict[str, bytes] = field(default_factory=dict)
     """The parts of products."""
     marks: dict[str, bytes] = field(default_factory=dict)
+    """The marks, their disputes, and the notices of the bin."""
     is_down: bool = False
 
 
@@ -28,10 +29,21 @@ class SimulatedObjectStore:
     """One site's connection to the bucket. A call may take effect although its answer is lost."""
 
     _clock: Clock
-    _bucket: Bucket
-    url: str
+    _bucket_at: Callable[[str], Bucket]
+    settings: ProductStoreSettings
     owner: str
     place: str
+
+    @property
+    def url(self) -> str:
+        return self.settings.url
+
+    @property
+    def _bucket(self) -> Bucket:
+        return self._bucket_at(self.url)
+
+    def another(self, settings: ProductStoreSettings) -> "SimulatedObjectStore":
+        return replace(self, settings=settings)
 
     def put(self, name: str, data: bytes) -> Future[None]:
         return self._call(name, lambda objects: objects.update({name: data}))
@@ -64,7 +76,8 @@ class SimulatedObjectStore:
         def carry_out() -> None:
             cross(
                 partial(
-                    result.resolve, act(self._bucket.marks if name.endswith(MARK) else self._bucket.objects)
+                    result.resolve,
+                    act(self._bucket.marks if name.endswith(".json") else self._bucket.objects),
                 )
             )
 

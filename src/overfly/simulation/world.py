@@ -13,6 +13,7 @@ from overfly.imaging.computer import OnBoardComputer
 from overfly.model.calls.principal import FIRST_OPERATOR, Principal
 from overfly.model.fleets.almanac import Almanac, FleetVersion
 from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.product_store import ProductStoreSettings
 from overfly.model.fleets.variation import EXACT, Variation
 from overfly.model.future import Future, spawn
 from overfly.model.jobs.job import Answer
@@ -63,6 +64,10 @@ class World:
         """The nodes that this process runs. The stations must all be in one process."""
         self.bucket, self.store_owner = Bucket(), "simulated"
         self.places: dict[str, str] = {}
+        self.stores: dict[str, ProductStoreSettings | None] = {}
+        """The object stores of the sites whose hosts start on an edited fleet file."""
+        self.other_buckets: dict[str, Bucket] = {}
+        """By URL. Any other URL leads to `bucket`."""
         """Where a site's data lies, if it has been moved."""
         self.machines: dict[str, Machine] = {}
         self._gauges = {satellite.name: MemoryGauge() for satellite in fleet.satellites}
@@ -190,9 +195,14 @@ class World:
                 self.terrestrial,
                 self.new_shard,
             )
-            if (store := self.fleet.settings.product_store) is not None:
+            machine.objects = None
+            if (store := self.stores.get(name, self.fleet.settings.product_store)) is not None:
                 machine.objects = SimulatedObjectStore(
-                    machine, self.bucket, store.url, self.store_owner, self.places.get(name, name)
+                    machine,
+                    lambda url: self.other_buckets.get(url, self.bucket),
+                    store,
+                    self.store_owner,
+                    self.places.get(name, name),
                 )
             machine.core = site_core(machine, fleet, contacts)
         elif self.fleet.is_station(name):

@@ -1,6 +1,7 @@
 """Where the client of the object store sends its calls, and what it makes of the answers."""
 
 import asyncio
+import os
 import shutil
 from pathlib import Path
 
@@ -76,12 +77,16 @@ def test_a_copy_of_a_folder_has_another_place_even_under_the_same_name(tmp_path:
     assert len({place, place_of(data), place_of(aside)}) == 3
 
 
-def test_an_image_of_a_machine_has_another_place(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    """All that is on its disks is the same, and only its boot differs."""
-    place = place_of(tmp_path)
-    (boot := tmp_path / "boot_id").write_text("another")
-    monkeypatch.setattr(object_store, "_BOOT_ID", boot)
-    assert place != place_of(tmp_path) == place_of(tmp_path)
+def test_a_reboot_leaves_a_folder_its_place(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """The kernel then states other numbers for the boot and the volume, and the device may have another."""
+    place, found = place_of(tmp_path), tmp_path.stat()
+    with monkeypatch.context() as patch:
+        patch.setattr(Path, "read_bytes", lambda _: b"another")
+        patch.setattr(
+            Path, "stat", lambda *_, **__: os.stat_result((*found[:2], found.st_dev + 1, *found[3:]))
+        )
+        after = place_of(tmp_path)
+    assert after == place
 
 
 def test_a_read_from_a_silent_server_has_its_own_timeout(

@@ -4,7 +4,7 @@ A product is *lost* once every site has said that it lacks one and the same part
 lacks it: only a site that starts can bring a product back, on an old disk. So each site's word holds until it restarts.
 Every site is told of a loss and keeps it up to date, so one that has restarted learns it from any other. If a site is
 down whose word nobody has, the product is only *out of reach*. So it is if no site that has one of its parts can read
-it, since such errors may pass.
+it, since such errors may pass. It is neither while a site has a receipt that says that an object store has it.
 """
 
 from collections.abc import Iterable, Sequence
@@ -41,6 +41,7 @@ class _Count(codec.Extensible, frozen=True):
     loss: ProductLost | None
     unreadable: frozenset[int] = frozenset()
     """The parts that are here, and whose last read gave an error."""
+    has_receipt: bool = False
 
 
 def _read_errors(counts: dict[str, _Count]) -> Absence | None:
@@ -68,13 +69,15 @@ class Census:
     def forget(self, key: str) -> None:
         self._losses.pop(key, None)
 
-    def answer(self, key: str, is_here: Sequence[bool], unreadable: frozenset[int]) -> Answer:
+    def answer(
+        self, key: str, is_here: Sequence[bool], unreadable: frozenset[int], *, has_receipt: bool
+    ) -> Answer:
         """Say which parts of a product this site has, and which sites it knows to lack one."""
         if loss := self._losses.get(key):
             loss = replace(
                 loss, boots_s={s: at_s for s, at_s in loss.boots_s.items() if self._holds(s, at_s)}
             )
-        return Answer(200, body=codec.encode(_Count(bytes(is_here), loss, unreadable)))
+        return Answer(200, body=codec.encode(_Count(bytes(is_here), loss, unreadable, has_receipt)))
 
     async def absence(self, key: str, delivery: Delivery) -> Absence | None:
         """Ask the sites that are up for a product. Return None if they can read it all, or any does not answer."""
@@ -83,7 +86,7 @@ class Census:
         lacking = [i for i in parts_of(delivery) if not any(count.is_here[i] for count in counts.values())]
         if (known := self._losses.get(key)) and known.part not in lacking:
             del self._losses[key]
-        if len(counts) < len(live):
+        if len(counts) < len(live) or any(count.has_receipt for count in counts.values()):
             return None
         if not lacking:
             return _read_errors(counts)

@@ -2,7 +2,10 @@
 
 Each product is looked after by the first of its sites that is up. A sweep asks for the tag of every object, which
 shows one that is gone or has been replaced. Only reading shows damage that the store has not noticed itself, and a
-store may charge for every byte. So each sweep also reads the next `READ_MB` of the products.
+store may charge for every byte. So each sweep also reads the next products: `READ_MB` of them, or as many more as it
+takes to read them all within `READ_ALL_S`.
+
+A sweep also takes each product out of the bin into which a copy of this fleet has put it.
 """
 
 from collections.abc import AsyncIterator, Awaitable
@@ -12,6 +15,7 @@ from itertools import islice
 from overfly.ground.network.membership import Membership
 from overfly.ground.products.sweep import SWEEP_S
 from overfly.ground.products.uploads import Uploads
+from overfly.ground.records.registry import Registry
 from overfly.model.errors import Unavailable
 from overfly.model.jobs.job import Delivery
 from overfly.model.jobs.receipt import RECEIPTS, receipted
@@ -19,6 +23,7 @@ from overfly.model.ports import Host, sleep
 from overfly.model.timeouts import FROZEN_WALL_S, REST_WALL_S, SILENT_WALL_S
 
 READ_MB = 250
+READ_ALL_S = 30 * 24 * 3600
 _BATCH = 16
 _PLACE = "place of the sweep of the object store"
 
@@ -28,24 +33,41 @@ class ObjectSweep:
     _host: Host
     _membership: Membership
     _uploads: Uploads
+    _registry: Registry
 
     async def work(self) -> None:
         host = self._host
         due_s = host.now() + FROZEN_WALL_S * host.speed  # By then this site knows which others are up.
         while True:
             await sleep(host, max(due_s - host.now(), REST_WALL_S * host.speed))
-            due_s = host.now() + SWEEP_S
+            due_s, count = host.now() + SWEEP_S, 0
             async for key, delivery in self._products_after(""):
                 await self._attempt(self._uploads.check(key, delivery))
-            await self._read_some()
+                await self._attempt(self._keep_out_of_bin(key, delivery))
+                count += 1
+            await self._read_some(count * SWEEP_S / READ_ALL_S)
 
-    async def _read_some(self) -> None:
+    async def _keep_out_of_bin(self, key: str, delivery: Delivery) -> None:
+        """The record is read last, so it shows the removal if the notice is this fleet's own."""
+        bin = self._uploads.bin
+        if (
+            await bin.has(key, delivery)
+            and (record := await self._registry.record(key))
+            and not record.removed
+        ):
+            await bin.take_out(key, delivery)
+
+    async def _read_some(self, at_least: float) -> None:
         disk, enough_bytes = self._host.disk, self._uploads.verified_bytes + READ_MB * 1e6
-        async for key, delivery in self._products_after((disk.label(_PLACE, _PLACE) or b"").decode()):
+        place = (disk.label(_PLACE, _PLACE) or b"").decode()
+        async for key, delivery in self._products_after(place):
             await self._attempt(self._uploads.find(key, delivery))
-            if self._uploads.verified_bytes >= enough_bytes:
+            at_least -= 1
+            if self._uploads.verified_bytes >= enough_bytes and at_least <= 0:
                 return disk.put(_PLACE, _PLACE, key.encode(), b"")
         disk.delete(_PLACE, _PLACE)
+        if place and at_least > 0:
+            await self._read_some(at_least)
 
     async def _products_after(self, after: str) -> AsyncIterator[tuple[str, Delivery]]:
         host = self._host
@@ -56,7 +78,7 @@ class ObjectSweep:
             after = max(products)
             await sleep(host, REST_WALL_S * host.speed)
 
-    async def _attempt(self, call: Awaitable[bool]) -> None:
+    async def _attempt(self, call: Awaitable[object]) -> None:
         try:
             await call
         except Unavailable:  # The uploader asks again, and raises the alert.

@@ -2,7 +2,7 @@
 
 Each part is one object, in a folder that is named after its *owner*: one fleet, from its founding or its restore on.
 Only the owner writes and deletes there, so fleets that share a prefix, and a fleet's restored copies, harm nothing of
-each other's. A plain copy of a fleet has the same folder, which `tenancy.py` guards against.
+each other's. A plain copy of a fleet has the same folder, which `bin.py` guards against.
 The rest of an object's name follows from the job's record.
 
 The store is believed in nothing. A product is there only if its objects match the checksum in the job's record.
@@ -31,6 +31,11 @@ def name_of(owner: str, key: str, delivery: Delivery, index: int) -> str:
     # Two jobs may have the same bytes, and each is deleted by itself. A key may have any characters.
     job = hashlib.sha256(f"{delivery.era}/{key}".encode()).hexdigest()[:32]
     return f"{owner}/{job}-{delivery.sha256}.{index}".removeprefix("/")
+
+
+def notice_of(owner: str, key: str, delivery: Delivery) -> str:
+    """Return the name of the object that says that a product is in the bin."""
+    return f"{owner}/bin/{name_of(NO_OWNER, key, delivery, 0)}.json"
 
 
 async def read_whole(

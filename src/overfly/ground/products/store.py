@@ -178,7 +178,7 @@ class ProductStore:
         if request.purpose == "description":
             return self._descriptions.answer(key, delivery)
         if request.purpose == "count":
-            if self.uploads and self.uploads.has_receipt(key, delivery):
+            if has_receipt := bool(self.uploads and self.uploads.has_receipt(key, delivery)):
                 spawn(self.is_uploaded(key, delivery))  # The caller has not found it there.
             faults = {
                 index: fault
@@ -188,7 +188,7 @@ class ProductStore:
             }
             unreadable = frozenset(index for index, fault in faults.items() if fault is Fault.UNREADABLE)
             is_here = [index in unreadable or index not in faults for index in parts_of(delivery)]
-            return self.census.answer(key, is_here, unreadable)
+            return self.census.answer(key, is_here, unreadable, has_receipt=has_receipt)
         data = self.read(key, delivery, request.part, is_to_keep=request.purpose == "copy")
         return Answer(404) if data is None else Answer(200, body=data)
 

@@ -1,4 +1,4 @@
-"""A site's standing duties to the object store: it uploads, deletes, and keeps the fleet's mark there.
+"""A site's standing duties to the object store: it uploads, deletes, keeps the mark, and leaves earlier stores.
 
 Each duty goes through all its chores in every round, so neither a duty nor a chore that keeps failing holds up another.
 A duty is in *trouble* from the first chore that fails until it has had a round in which none did.
@@ -10,18 +10,22 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import islice
 
+from overfly.ground.products.known_stores import KnownStores
 from overfly.ground.products.store import ProductStore
 from overfly.ground.products.tenancy import LOOK_WALL_S, Tenancy
 from overfly.ground.products.uploads import Uploads
 from overfly.ground.records.registry import Registry
+from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.events.sites import StoreFailing, StoreWorking
 from overfly.model.future import spawn
 from overfly.model.jobs.job import JobRecord
+from overfly.model.jobs.receipt import RECEIPTS, Receipt
 from overfly.model.ports import PRODUCTS, SiteHost, next_turn, sleep
 from overfly.model.timeouts import SAMPLE_WALL_S, SILENT_WALL_S
 
 _AT_ONCE = 4
+_RECEIPTS_PER_TURN = 64
 
 _Chores = AsyncIterator[list[Awaitable[object]]]
 """The chores of one round, a few at a time."""
@@ -32,8 +36,10 @@ class Uploader:
     _host: SiteHost
     _products: ProductStore
     _uploads: Uploads
+    _stores: KnownStores
     _tenancy: Tenancy
     _registry: Registry
+    _has_share: Callable[[], bool]
     _troubles: dict[Callable[[], _Chores], str] = field(default_factory=dict)
     _look_s: float = -math.inf
 
@@ -43,7 +49,7 @@ class Uploader:
         return next(iter(self._troubles.values()), None)
 
     def start(self) -> None:
-        for duty in (self._moves, self._deletions, self._looks, self._questions):
+        for duty in (self._moves, self._deletions, self._looks, self._questions, self._relocations):
             spawn(self._keep_doing(duty))
 
     async def _keep_doing(self, duty: Callable[[], _Chores]) -> None:
@@ -74,6 +80,9 @@ class Uploader:
     async def _moves(self) -> _Chores:
         after = ""
         while keys := [key for key, _ in islice(self._host.disk.labels(PRODUCTS, after), _AT_ONCE)]:
+            if not await self._stores.note_filled():
+                yield [_refuse(self._stores.why_not_agreed())]
+                return
             records = [record for record in await self._registry.records(keys) if record]
             # Two sites must still have a product when its delivery is logged.
             unlogged = await self._registry.unlogged(records)
@@ -81,20 +90,45 @@ class Uploader:
             after = keys[-1]
 
     async def _deletions(self) -> _Chores:
-        """Every site deletes every removed product. That repeats a cheap call, and spares them an agreement."""
-        after, uploads = "", self._uploads
-        if self._tenancy.may_delete and next(uploads.due_deletions(after), None):
-            yield [self._tenancy.look()]
-        while self._tenancy.may_delete and (due := dict(islice(uploads.due_deletions(after), _AT_ONCE))):
-            yield [uploads.delete(row, deletion) for row, deletion in due.items()]
+        after, bin, tenancy = "", self._uploads.bin, self._tenancy
+        while tenancy.may_delete and (removed := dict(islice(bin.to_add(after), _AT_ONCE))):
+            yield [bin.add(row, deletion, tenancy.held_wall_s) for row, deletion in removed.items()]
+            after = max(removed)
+        after = ""
+        while tenancy.may_delete and (
+            due := dict(islice(bin.to_delete(after, tenancy.series_wall_s, tenancy.held_wall_s), _AT_ONCE))
+        ):
+            yield [bin.delete(row, deletion) for row, deletion in due.items()]
             after = max(due)
 
     async def _looks(self) -> _Chores:
         """Reading the mark also shows an outage of the store while there is nothing else to do."""
         host = self._host
-        if self._looks in self._troubles or host.now() >= self._look_s:
+        if self._looks in self._troubles or host.now() >= self._look_s or not self._stores.is_agreed:
             self._look_s = host.now() + LOOK_WALL_S * host.speed
+            with suppress(Unavailable):
+                await self._stores.refresh()
             yield [self._tenancy.look()]
+
+    async def _relocations(self) -> _Chores:
+        """Bring this site's share of the products from earlier stores to the agreed one."""
+        stores, uploads = self._stores, self._uploads
+        if stores.is_agreed and uploads.may_have_some_elsewhere:
+            after, uploads.may_have_some_elsewhere = "", False
+            while rows := dict(islice(self._host.disk.labels(RECEIPTS, after), _RECEIPTS_PER_TURN)):
+                receipts = ((key, codec.decode(label, Receipt)) for key, label in rows.items())
+                elsewhere = ((key, it.delivery) for key, it in receipts if it.url != stores.own.url)
+                while some := list(islice(elsewhere, _AT_ONCE)):
+                    uploads.may_have_some_elsewhere = True  # The next round shows whether these have moved.
+                    yield [uploads.check(key, delivery) for key, delivery in some]
+                after = max(rows)
+                await next_turn(self._host)
+        if stores.is_agreed and stores.others and not uploads.may_have_some_elsewhere and self._has_share():
+            await stores.note_done()
+        if urls := ", ".join(store.url for store in stores.others):
+            yield [
+                _refuse(f"some products may still be only in {urls}; keep that store until this line is gone")
+            ]
 
     async def _questions(self) -> _Chores:
         """Ask again for what has had no answer."""
@@ -112,6 +146,10 @@ class Uploader:
 
         if await self._uploads.put(key, delivery, read):
             products.leave_to_store(key, delivery)
+
+
+async def _refuse(why: str) -> None:
+    raise Unavailable(why)
 
 
 async def _failure_of(chore: Awaitable[object]) -> Unavailable | None:

@@ -6,16 +6,19 @@ them until the store has given back the same bytes. So an outage of the store de
 A site that has held a product against its record's checksum keeps a *receipt*, with a checksum for each part, and gives
 out only parts that match it. A product that was in the store, and is no longer, is *doubted* until it is found again.
 
+A product may still be in a store that the fleet used earlier: see `known_stores.py`.
+
 The store has a product, lacks it, or does not say. In the last case a call raises `Unavailable`, and nothing follows.
 """
 
 import hashlib
 import math
-from collections.abc import Awaitable, Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import takewhile
 
+from overfly.ground.products.bin import Bin
+from overfly.ground.products.known_stores import KnownStores
 from overfly.ground.products.objects import NO_OWNER, name_of, read_whole
 from overfly.ground.products.parts import is_same, parts_of
 from overfly.ground.products.tenancy import FOLDERS
@@ -25,17 +28,10 @@ from overfly.model.future import Future, spawn
 from overfly.model.jobs.job import Delivery
 from overfly.model.jobs.receipt import RECEIPTS, Receipt
 from overfly.model.ports import Host, ObjectStore
-from overfly.model.timeouts import HUNG_WALL_S, ROUND_WALL_S
+from overfly.model.timeouts import ROUND_WALL_S
 
 _DOUBTED = "doubted in the object store"
-_DELETIONS = "to delete from the object store"
 _MAX_UNANSWERED = 64
-
-
-class Deletion(codec.Extensible, frozen=True):
-    key: str
-    delivery: Delivery
-    due_s: float
 
 
 def owners_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> list[str]:
@@ -46,17 +42,20 @@ def owners_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> list[str]
 @dataclass(eq=False)
 class Uploads:
     _host: Host
-    store: ObjectStore
+    _stores: KnownStores
     _is_removed: Callable[[str, Delivery], bool]
     _on_doubt: Callable[[], None]
     unanswered: dict[str, tuple[Delivery, float]] = field(default_factory=dict)
     """Some products of which the store did not say anything when it was last asked, and when that was."""
     verified_bytes: int = 0
     """How much this site has read from the store in order to verify it."""
+    may_have_some_elsewhere: bool = True
+    """Set whenever a receipt may name another store than this site's own."""
     _finding: dict[tuple[str, str], Future[bool]] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
-        self._disk = self._host.disk
+        self._disk, self.store = self._host.disk, self._stores.own
+        self.bin = Bin(self._disk, self.store)
 
     def has_receipt(self, key: str, delivery: Delivery) -> bool:
         return self._receipt(key, delivery) is not None
@@ -84,14 +83,19 @@ class Uploads:
     async def check(self, key: str, delivery: Delivery) -> bool:
         """As `find`, but a product is not read if its objects have the tags on its receipt.
 
-        One whose objects have no owner is copied into this fleet's folder.
+        One whose objects have no owner, or are in another store, is copied into this fleet's folder.
         """
         receipt = self._receipt(key, delivery)
         try:
-            if receipt and receipt.owner == NO_OWNER:
-                if await self.put(key, delivery, partial(self._read_by_receipt, key, delivery)):
+            if receipt and (receipt.owner == NO_OWNER or receipt.url != self.store.url):
+                read = partial(self._read_by_receipt, key, delivery)
+                if self._stores.is_agreed and await self.put(key, delivery, read):
                     return True
-            elif receipt and receipt.tags and await self._tags(receipt.owner, key, delivery) == receipt.tags:
+            elif (
+                receipt
+                and receipt.tags
+                and await _tags(self.store, receipt.owner, key, delivery) == receipt.tags
+            ):
                 return True
         except Unavailable:
             self._note_unanswered(key, delivery)
@@ -123,55 +127,44 @@ class Uploads:
         self, key: str, delivery: Delivery, read: Callable[[int], Awaitable[bytes | None]]
     ) -> bool:
         owner = self.store.owner
-        if await self._find_at(owner, key, delivery):
+        if await self._find_at(self.store, owner, key, delivery):
             return True
         for index in parts_of(delivery):
             if self._is_removed(key, delivery) or (data := await read(index)) is None:
                 return False
             await self.store.put(name_of(owner, key, delivery, index), data)
-        if not await self._find_at(owner, key, delivery):
+        if not await self._find_at(self.store, owner, key, delivery):
             raise Unavailable("the object store does not give back what it was given")
         return True
 
     def delete_soon(self, key: str, delivery: Delivery) -> None:
-        """Have a product deleted now, and again once no upload that was given up can still reach the store."""
         self._forget(key)
-        for due_s in (0, self._host.now() + 2 * HUNG_WALL_S * self._host.speed):
-            row = f"{due_s:016.0f} {name_of(NO_OWNER, key, delivery, 0)}"
-            self._disk.put(_DELETIONS, row, codec.encode(Deletion(key, delivery, due_s)), b"")
-
-    def due_deletions(self, after: str) -> Iterator[tuple[str, Deletion]]:
-        """Yield each deletion that is due, with the name of its row, from the row `after` on."""
-        rows = ((row, codec.decode(label, Deletion)) for row, label in self._disk.labels(_DELETIONS, after))
-        return takewhile(lambda pair: pair[1].due_s <= self._host.now(), rows)
-
-    async def delete(self, row: str, deletion: Deletion) -> None:
-        for index in parts_of(deletion.delivery):
-            await self.store.delete(name_of(self.store.owner, deletion.key, deletion.delivery, index))
-        self._disk.delete(_DELETIONS, row)
+        self.bin.add_soon(key, delivery)
 
     def _receipt(self, key: str, delivery: Delivery) -> Receipt | None:
         if (label := self._disk.label(RECEIPTS, key)) is None:
             return None
         receipt = codec.decode(label, Receipt)
         is_its_own = is_same(receipt.delivery, delivery) and receipt.delivery.era == delivery.era
-        return receipt if is_its_own and receipt.url == self.store.url else None
+        return receipt if is_its_own else None
 
     async def _read_by_receipt(self, key: str, delivery: Delivery, index: int) -> bytes | None:
-        if (receipt := self._receipt(key, delivery)) is None:
+        if (receipt := self._receipt(key, delivery)) is None or not (store := self._stores.at(receipt.url)):
             return None
         try:
-            data = await self.store.get(name_of(receipt.owner, key, delivery, index))
+            data = await store.get(name_of(receipt.owner, key, delivery, index))
         except Unavailable:
             self._note_unanswered(key, delivery)
             raise
         return data if data is not None and _digest_of(data) == receipt.digests[index] else None
 
     async def _find_for_all(self, key: str, delivery: Delivery) -> None:
-        name, own = (key, delivery.sha256), self.store.owner
+        name = key, delivery.sha256
         was_there = self.has_receipt(key, delivery)
         try:
-            is_there = await self._find_at(own, key, delivery) or await self._find_at(NO_OWNER, key, delivery)
+            is_there = await self._find_in(self.store, key, delivery) or await self._find_elsewhere(
+                key, delivery
+            )
         except Unavailable as error:
             self._note_unanswered(key, delivery)
             return self._finding.pop(name).fail(error)
@@ -183,30 +176,38 @@ class Uploads:
             self._on_doubt()
         self._finding.pop(name).resolve(is_there)
 
-    async def _find_at(self, owner: str, key: str, delivery: Delivery) -> bool:
+    async def _find_elsewhere(self, key: str, delivery: Delivery) -> bool:
+        await self._stores.refresh()
+        for store in self._stores.others:
+            if await self._find_in(store, key, delivery):
+                self.may_have_some_elsewhere = True
+                return True
+        if (receipt := self._receipt(key, delivery)) and self._stores.at(receipt.url) is None:
+            raise Unavailable(
+                f"the product of {key!r} was left in {receipt.url}; copy the objects from there to {self.store.url} "
+                "under their names, or delete the product"
+            )
+        return False
+
+    async def _find_in(self, store: ObjectStore, key: str, delivery: Delivery) -> bool:
+        find_at = partial(self._find_at, store)
+        return await find_at(store.owner, key, delivery) or await find_at(NO_OWNER, key, delivery)
+
+    async def _find_at(self, store: ObjectStore, owner: str, key: str, delivery: Delivery) -> bool:
         # The tags come first, so that an object which changes meanwhile differs from its receipt.
-        tags, digests = await self._tags(owner, key, delivery), list[bytes]()
+        tags, digests = await _tags(store, owner, key, delivery), list[bytes]()
 
         def take(part: bytes) -> None:
             digests.append(_digest_of(part))
             self.verified_bytes += len(part)
 
-        if not await read_whole(self.store, owner, key, delivery, take):
+        if not await read_whole(store, owner, key, delivery, take):
             return False
         self._forget(key)
         if not self._is_removed(key, delivery):
-            receipt = Receipt(delivery, self.store.url, owner, tuple(digests), tags)
+            receipt = Receipt(delivery, store.url, owner, tuple(digests), tags)
             self._disk.put(RECEIPTS, key, codec.encode(receipt), b"")
         return True
-
-    async def _tags(self, owner: str, key: str, delivery: Delivery) -> tuple[str, ...]:
-        """Return the tag of each part, or nothing if any has none."""
-        tags = []
-        for index in parts_of(delivery):
-            if (tag := await self.store.tag(name_of(owner, key, delivery, index))) is None:
-                return ()
-            tags.append(tag)
-        return tuple(tags)
 
     def _note_unanswered(self, key: str, delivery: Delivery) -> None:
         self.unanswered[key] = delivery, self._host.now()
@@ -217,6 +218,16 @@ class Uploads:
         self.unanswered.pop(key, None)
         for bucket in (RECEIPTS, _DOUBTED):
             self._disk.delete(bucket, key)
+
+
+async def _tags(store: ObjectStore, owner: str, key: str, delivery: Delivery) -> tuple[str, ...]:
+    """Return the tag of each part, or nothing if any has none."""
+    tags = []
+    for index in parts_of(delivery):
+        if (tag := await store.tag(name_of(owner, key, delivery, index))) is None:
+            return ()
+        tags.append(tag)
+    return tuple(tags)
 
 
 def _digest_of(part: bytes) -> bytes:

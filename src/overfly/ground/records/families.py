@@ -77,7 +77,7 @@ FAMILIES = (
     # Without this entry, a leader that was paused through an accepted loss can write nothing.
     Family((schema.LEADER,), None, Fate.DROPPED, Fate.DROPPED),
     # A restored fleet has a new folder in the object store.
-    Family((schema.STORE_MARK,), None, Fate.DROPPED, Fate.KEPT),
+    Family((schema.STORE_MARK, schema.STORES), None, Fate.DROPPED, Fate.KEPT),
     # No client may go on before it has been told what happened. An operator can name tokens that are to be restored.
     Family(("tokens",), "tokens", Fate.DROPPED, Fate.DROPPED),
     Family((schema.EXPIRY,), None, Fate.DROPPED, Fate.DROPPED),

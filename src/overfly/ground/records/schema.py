@@ -23,6 +23,7 @@
     taken-in/SITE the latest era in which that site's products were given records: see `strays.py`.
     fleet/BASIS/N version N of the fleet: see `sequencer/fleet_versions/versions.py`.
     store-mark   the latest mark of the fleet's folder in the object store: see `products/tenancy.py`.
+    stores       which object store each site reads, and which have products: see `products/known_stores.py`.
     fleet/file   the fleet file that the fleet runs on: see `fleet/file_record.py`.
     pause        why admission is paused, while it is.
     backed-up    the mission time that the latest backup shows.
@@ -78,6 +79,7 @@ NEEDED = "needed/"
 NEEDS = "needs"
 EXPIRY = "expiry"
 STORE_MARK = "store-mark"
+STORES = "stores"
 SEGMENT = "segment/"
 DIGEST = "digest/"
 JOBS_AND_HEAD = "job"

@@ -12,7 +12,6 @@ import configparser
 import hashlib
 import os
 import re
-import secrets
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from datetime import timedelta
@@ -33,33 +32,21 @@ if TYPE_CHECKING:
     from obstore.store import S3Credential
 
 T = TypeVar("T")
-_BOOT_ID = "/proc/sys/kernel/random/boot_id"
 _CODE = re.compile(r"<Code>([A-Za-z][\w.]{0,63})</Code>", re.ASCII)
 _STATUS = re.compile(r"status code: (\d{3})\b")
 
 
 def place_of(folder: Path) -> str:
-    """Return a name for a site's folder that no copy of it has, and that lasts until the machine restarts.
-
-    An image of a machine has its id, paths and inodes, but not the number that the kernel draws at each boot. A volume
-    that takes the place of another may get its device number, but not its sequence number.
-    """
-    found = folder.stat()
-    device = f"/sys/dev/block/{os.major(found.st_dev)}:{os.minor(found.st_dev)}"
-    boot, *volume = (_stated_in(it) for it in (_BOOT_ID, f"{device}/diskseq", f"{device}/../diskseq"))
-    named = boot or secrets.token_bytes(), volume, found.st_dev, found.st_ino, folder.resolve().parts
-    return hashlib.sha256(repr(named).encode()).hexdigest()[:16]
-
-
-def _stated_in(path: str) -> bytes:
-    with suppress(OSError):
-        return Path(path).read_bytes()
-    return b""
+    """Return a name for a site's folder that a copy of its files does not have. Devices get new numbers at a reboot."""
+    return hashlib.sha256(repr((folder.stat().st_ino, folder.resolve().parts)).encode()).hexdigest()[:16]
 
 
 class S3ObjectStore:
     def __init__(self, settings: ProductStoreSettings, owner: str = "", place: str = "") -> None:
-        self._settings, self.url, self.owner, self.place = settings, settings.url, owner, place
+        self.settings, self.url, self.owner, self.place = settings, settings.url, owner, place
+
+    def another(self, settings: ProductStoreSettings) -> "S3ObjectStore":
+        return S3ObjectStore(settings, self.owner, self.place)
 
     def put(self, name: str, data: bytes) -> Future[None]:
         async def put(store: S3Store) -> None:
@@ -97,8 +84,8 @@ class S3ObjectStore:
         async def run() -> None:
             keys = "", "", ""
             try:
-                keys = _keys_in(self._settings.keys_file)
-                soon(result.resolve, await call(_client(self._settings, *keys, is_upload=is_upload)))
+                keys = _keys_in(self.settings.keys_file)
+                soon(result.resolve, await call(_client(self.settings, *keys, is_upload=is_upload)))
             except Unavailable as error:
                 soon(result.fail, error)
             except (BaseError, OSError, ValueError) as error:
@@ -148,7 +135,7 @@ def _keys_in(file: str) -> tuple[str, str, str]:
     )
 
 
-@lru_cache(maxsize=2)
+@lru_cache(maxsize=4)
 @_without_settings_in_environment()
 def _client(
     settings: ProductStoreSettings, key_id: str, secret: str, token: str, *, is_upload: bool = False

@@ -199,9 +199,12 @@ def test_a_backup_of_a_serving_cluster_restores_it_and_shuts_the_lost_one_out(
         client.submit(JOB | {"key": "under way", "not_before_s": 30_000})
     command("backup", tmp_path / "backup", "--data", hosts.bundles)
     hosts.await_serving()
+    restore = "restore", tmp_path / "backup", "--bundles", hosts.bundles, "--data", tmp_path / "restored"
+    assert "still answers" in command(*restore, fails=True)
+    assert HostBundle.open(hosts.bundles).token == old_token and not (tmp_path / "restored").exists()
     hosts.stop(*NAMES, kill=True)
 
-    command("restore", tmp_path / "backup", "--bundles", hosts.bundles, "--data", tmp_path / "restored")
+    command(*restore)
     assert "move the folder aside" in command(*hosts.arguments("h0"), fails=True)
     for name in NAMES:
         hosts.erase(name)

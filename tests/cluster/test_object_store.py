@@ -80,13 +80,15 @@ def test_a_product_moves_to_the_store_once_that_works_and_is_served_saved_and_de
         command("restore", tmp_path / "backup", "--fleet", fleet_file, "--data", copy := tmp_path / "copy")
         with up(fleet_file, copy), connect(copy) as rehearsal:
             eventually(lambda: len(server.names()) == 2)
-            # Another site's upload could land after the deletion, and this fleet does not live to delete it again.
             eventually(lambda: have_all_uploaded(copy))
             rehearsal.delete_product("a")
-            eventually(lambda: server.names() == names)
+            eventually(lambda: server.names_outside_bin() == names)
         assert client.product("a") == product
         client.delete_product("a")
-        eventually(lambda: not server.names())
+        eventually(lambda: not server.names_outside_bin())
         assert_no_bugs(data)
+    (tmp_path / "plain").mkdir()
+    refusal = command("up", "--fleet", three_site_fleet(tmp_path / "plain"), "--data", data, code=2)
+    assert server.settings.url in refusal
     written = b"".join(path.read_bytes() for path in tmp_path.rglob("*") if path.is_file())
     assert KEY_ID.encode() not in written and SECRET.encode() not in written

@@ -23,7 +23,7 @@ sites if its job is restored as delivered, and otherwise as a file for the opera
 
 import sqlite3
 import time
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
 from itertools import chain
@@ -120,11 +120,13 @@ def restore_cluster(
     data: Path,
     keep_tokens: Collection[str],
     left: Leftovers,
+    require_stopped: Callable[[], None] = lambda: None,
 ) -> Restored:
     """Restore `backup` for a cluster, into one folder under `data` for each host that runs a control site.
 
     The host bundles in `bundles_folder` are reissued with new keys and a new token. Every node then starts anew, so
     this is the one time at which the cluster file's `speed` and `starts` may differ from what the keys were issued for.
+    `require_stopped` raises if the cluster of these bundles still runs.
     """
     bundle = credentials.HostBundle.open(bundles_folder, any_clock=True)
     if not (bundles_folder / ENDPOINTS).exists():
@@ -132,6 +134,8 @@ def restore_cluster(
             f"--bundles: {bundles_folder} is a host's bundle; name the folder that `overfly cluster init` wrote"
         )
     _check_fleet(backup, bundle.fleet, bundles_folder)
+    credentials.require_renewable(bundles_folder)
+    require_stopped()
     now_s = bundle.cluster.mission_s(time.time())
     _refuse_other_fleets(left, {backup.manifest.fleet_id, bundle.id})
     hosts = {

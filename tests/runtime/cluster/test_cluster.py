@@ -307,6 +307,22 @@ def test_the_first_token_of_a_busy_cluster_is_not_replaced(bundle: HostBundle) -
     assert HostBundle.open(bundle.folder / "hosts/g0").token == old
 
 
+@pytest.mark.parametrize("is_busy", [False, True])
+def test_a_host_without_a_control_site_takes_no_other_world_while_it_has_a_jobs_work(
+    bundle: HostBundle, tmp_path: Path, is_busy: bool
+) -> None:
+    (data := tmp_path / "data").mkdir()
+    hosting.prepare_restored_host(data, bundle, 0)
+    busy = HostBundle.open(own := bundle.folder / "hosts/o0").host.nodes[: int(is_busy)]
+    status = json.loads((data / "status.json").read_text()) | {"busy": busy}
+    write_with_spare(data / "status.json", json.dumps(status).encode())
+    (changed := tmp_path / "changed.toml").write_text(SMALL.read_text().replace("up_mbps = 2", "up_mbps = 3"))
+    credentials.update(bundle.folder, changed)
+    refusal = pytest.raises(InputError, match=r"jobs were under way.*on a new folder")
+    with ExitStack() as held, refusal if is_busy else nullcontext():
+        hosting.open_folder(data, hosting.host_folders(data), HostBundle.open(own), held)
+
+
 def leave_a_piece(bundle: HostBundle, data: Path, node: str) -> None:
     outputs = (Output("a", "cap", 1),)
     warrantor = Warrantor(sealing_key(bundle.token.encode()), None)

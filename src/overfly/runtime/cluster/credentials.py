@@ -2,11 +2,12 @@
 
     cluster.toml  fleet.toml                         in every bundle
     credentials/ca.pem, world.json, sites.json       in every bundle
+    credentials/fleet-as-issued.toml                 in every bundle, to tell what has been edited since
     credentials/all-named                            in every bundle, after a restore that has named all it wrote
     token  endpoints.json  hosts/NAME/               in the operator's bundle, which holds those of the hosts
     credentials/ca.key                               there too: the key that lets a further host join
     ipn-numbers.json                                 there too, with `first_ipn`: the numbers that have been given out
-    earlier/N/                                       there too: the bundles from before each change of the world
+    earlier/N/                                       there too: the bundles from before each restore or change of world
     credentials/NODE.pem, NODE.key                   in the bundle of that node's host
     token                                            in the bundle of a control site's host
     SITE.started                                     there too, once the site has been started from it, or may have been
@@ -45,6 +46,7 @@ from overfly.model.fleets.fleet import Fleet
 from overfly.model.fleets.fleet_file import copy_fleet, load_fleet
 from overfly.model.inputs.decoding import UNDECODABLE
 from overfly.model.inputs.fields import suggestion
+from overfly.runtime.cluster.edits import AS_ISSUED, require_edits_kept
 from overfly.runtime.cluster.file import Cluster, Host, JoinedHost, check_cluster, cluster_text, read_cluster
 from overfly.runtime.cluster.placement import place_again
 from overfly.runtime.durable import replacing_files, write_durably
@@ -213,6 +215,7 @@ def update(
             f"{fleet_path}: the epoch and the control sites cannot change; "
             f"keep {epoch.isoformat()} and {', '.join(sites)}"
         )
+    unusable = require_renewable(folder, fleet_path)
     clock, world = _clock(cluster), bundle.issued_for() or {}
     changed = difference({key: world.get(key, value) for key, value in clock.items()}, clock)
     if changed and not _has_taken_another_id(folder, cluster):
@@ -250,12 +253,26 @@ def update(
         _require_issuable(folder, fleet, cluster)
         require_idle()
         _keep_earlier(folder)
+    elif unusable:
+        _keep_earlier(folder)
     for notice in folder.glob(f"{HOSTS}/*/{COMMITTED}") if basis_of(fleet) != basis_of(old) else ():
         notice.unlink()  # A restore's versions have ended, and must not come back with the old file.
     bundle = _issue(folder, fleet_path, cluster, token, may_have_run=True, all_named=bundle.has_named_all)
     if numbering:
         note_numbering(folder, numbering)
     return bundle
+
+
+def require_renewable(folder: Path, fleet_path: Path | None = None) -> list[Path]:
+    """As `require_edits_kept`, for the hosts' bundles in `folder`."""
+
+    def can_start_on(file: Path) -> bool:
+        with suppress(InputError):
+            return bool(HostBundle.open(file.parent, any_clock=True))
+        return False
+
+    files = (path.with_name(FLEET) for path in folder.glob(f"{HOSTS}/*/{CLUSTER}"))
+    return require_edits_kept(files, folder / FLEET, fleet_path or folder / FLEET, can_start_on)
 
 
 def _is_new_token(folder: Path, token: str) -> bool:
@@ -314,11 +331,11 @@ def _add(
     return bundle
 
 
-def _keep_earlier(folder: Path) -> None:
-    """Copy the hosts' bundles, and what a client needs to reach them, to the next free folder under `EARLIER`."""
+def _keep_earlier(folder: Path, *more: str) -> None:
+    """Copy the hosts' bundles, what a client needs to reach them, and `more` files to a new folder under `EARLIER`."""
     kept = next(path for number in count(1) if not (path := folder / EARLIER / str(number)).exists())
     kept.mkdir(mode=0o700, parents=True)
-    for path in filter(Path.exists, (folder / name for name in (HOSTS, CREDENTIALS, ENDPOINTS))):
+    for path in filter(Path.exists, (folder / name for name in (HOSTS, CREDENTIALS, ENDPOINTS, *more))):
         (shutil.copytree if path.is_dir() else shutil.copy)(path, kept / path.name)
 
 
@@ -329,9 +346,15 @@ def _has_taken_another_id(folder: Path, cluster: Cluster) -> bool:
 
 
 def renew_for_restore(folder: Path) -> HostBundle:
-    """Reissue all host bundles with new keys and a new token, which locks out the nodes from before a restore."""
+    """Reissue all host bundles with new keys and a new token, which locks out the nodes from before a restore.
+
+    The earlier bundles are kept, since the cluster from before may turn out to be alive.
+    """
     bundle = HostBundle.open(folder, any_clock=True)
     cluster = replace(bundle.cluster, restored=datetime.now(UTC), id=bundle.id)
+    require_renewable(folder)
+    _require_issuable(folder, bundle.fleet, cluster)
+    _keep_earlier(folder, CLUSTER, _TOKEN)
     return _issue(folder, folder / FLEET, cluster, new_first_token(), all_named=True)
 
 
@@ -356,7 +379,7 @@ def _issued_files(bundle: Path, operators: Path) -> list[Path]:
         return []
     certificates = filter(is_nodes_certificate, bundle.glob(f"{CREDENTIALS}/*.pem"))
     keys = {path.with_suffix(suffix) for path in certificates for suffix in (".key", ".pem")}
-    named = [bundle / name for name in (CLUSTER, FLEET, _TOKEN)]
+    named = [bundle / name for name in (CLUSTER, FLEET, AS_ISSUED, _TOKEN)]
     named += [bundle / CREDENTIALS / name for name in (AUTHORITY, _WORLD, _SITES)]
     files = filter(Path.is_file, sorted(bundle.rglob("*")))  # So a key goes before its certificate.
     return [path for path in files if path in keys or path in named or is_copy(path)]
@@ -384,7 +407,7 @@ def _fill(
     # The operator's cluster file and fleet file are the originals, and nothing can make them again.
     with replacing_files(bundle) as draft:
         (draft / CREDENTIALS).mkdir()
-        copy_fleet(fleet_path, draft)
+        shutil.copy(copy_fleet(fleet_path, draft), draft / AS_ISSUED)
         (draft / CLUSTER).write_text(cluster_text(cluster), encoding="utf-8")
         for name in (AUTHORITY, _WORLD, _SITES, *keys):
             shutil.copy(issued / name, draft / CREDENTIALS)

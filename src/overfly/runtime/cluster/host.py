@@ -36,7 +36,7 @@ from overfly.processes.parallel import usable_cores
 from overfly.processes.usage import Usage, live_cpu_s
 from overfly.runs.events import EventLog
 from overfly.runtime.clock import MissionClock
-from overfly.runtime.cluster.credentials import EARLIER, HostBundle
+from overfly.runtime.cluster.credentials import EARLIER, FLEET, HostBundle
 from overfly.runtime.cluster.file import Cluster
 from overfly.runtime.cluster.same_token import ground_key, require_same_token
 from overfly.runtime.durable import mend_from_spare, write_with_spare
@@ -56,7 +56,7 @@ from overfly.runtime.migrations.folders import FORMAT_FILE, check_format, mark_f
 from overfly.runtime.migrations.keys import maker_keys
 from overfly.runtime.node.database import DATABASE
 from overfly.runtime.node.site_folder import adopt_site, check_site, name_site
-from overfly.runtime.recorded_fleet import newest_records
+from overfly.runtime.recorded_fleet import newest_records, require_store_kept
 from overfly.runtime.same_world import describe_file, describe_world
 from overfly.runtime.shipping.stock import drop_tables
 from overfly.runtime.stats import Stat
@@ -128,6 +128,7 @@ def host(bundle_folder: Path, data: Path, options: HostOptions, on_ready: Callab
         sites = set(names) & set(bundle.fleet.sites)
         for site in sites:
             check_site(folders.node(site), bundle.owner)
+        require_store_kept(bundle.fleet, map(folders.node, sites), bundle.folder / FLEET)
         if is_other_file := left is not None and left.world != world:
             _require_stated(bundle, file, map(folders.node, sites))
         for site in sites:
@@ -303,11 +304,17 @@ def _last_status(path: Path, bundle: HostBundle) -> Status | None:
         )
     if status.cluster and status.cluster != bundle.id:
         raise of_another_cluster(path.parent, status.cluster)
-    if (changed := difference(status.world, world)) and set(status.busy) & set(bundle.fleet.sites):
+    # A control site knows whether any job is under way. Other nodes know only what they have themselves.
+    sites = set(bundle.host.nodes) & set(bundle.fleet.sites)
+    busy = set(status.busy) & {*bundle.fleet.sites, *(() if sites else bundle.host.nodes)}
+    if (changed := difference(status.world, world)) and busy:
+        anyway = (
+            ". If the control sites already serve on the new ones, start this host on a new folder instead"
+        )
         raise InputError(
             f"{bundle.folder}: the fleet has changed ({changed}), but jobs were under way when this host stopped; "
             "start all hosts with their earlier bundles, and let the jobs end first. `overfly cluster update` has kept "
-            f"those in the operator's bundle, under {EARLIER}/"
+            f"those in the operator's bundle, under {EARLIER}/{'' if sites else anyway}"
         )
     return status
 

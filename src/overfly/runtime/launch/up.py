@@ -54,6 +54,7 @@ from overfly.runtime.migrations.descriptions import upgraded_state
 from overfly.runtime.migrations.folders import check_format, mark_format, take_over
 from overfly.runtime.node.operator_log import OPERATOR_LOG
 from overfly.runtime.overrun import FASTEST
+from overfly.runtime.recorded_fleet import require_store_kept
 from overfly.runtime.same_world import describe_file, describe_world
 from overfly.runtime.shipping.stock import drop_tables
 from overfly.runtime.stats import NodeStats, Stat
@@ -114,6 +115,7 @@ def up(
         mended = [path for path in (data / STATE, *authority) if mend_from_spare(path)]
         # This file is rewritten constantly, so a kill often leaves it different from its spare. That needs no alarm.
         mend_from_spare(data / _RESUME)
+        require_store_kept(fleet, map(folders.node, fleet.sites), fleet_path)
         world = describe_world(fleet)
         state, stated = _earlier_state(data, world), next_start.stated_for(data, world)
         numbering = next_start.admit(_earlier(data, state), fleet, world, fleet_path) if state else None

@@ -51,6 +51,15 @@ def test_no_copy_is_given_up_until_the_last_site_reads_the_store(tmp_path: Path)
     assert answers(stage) == {product} and holders(stage) == [] and troubles(stage) == {None}
 
 
+def test_sites_that_all_start_on_a_store_within_moments_raise_no_alert(tmp_path: Path) -> None:
+    until_archived(stage := Stage(tmp_path, chain()))
+    stage.world.stores = dict.fromkeys(sites := stage.world.fleet.sites, NEW)
+    stage.strike("reboot", *sites[:-1], for_s=100)
+    stage.strike("reboot", sites[-1], for_s=900)
+    stage.run(3600)
+    assert holders(stage) == [] and stage.all("store_failing") == []
+
+
 def test_a_site_that_has_lost_its_disk_and_the_table_calls_nothing_lost(tmp_path: Path) -> None:
     until_moved(stage := staged(tmp_path))
     site = core(stage).membership.usual_sites("a")[0]
@@ -70,6 +79,7 @@ def test_a_change_of_stores_leaves_nothing_behind(tmp_path: Path, is_copied: boo
     for site in stage.world.fleet.sites:
         restart_on(stage, NEW, site)
         assert answers(stage) == {product}
+        assert not any(f"only in {NEW.url}" in trouble for trouble in troubles(stage) if trouble)
     stage.run(A_SWEEP_S)
     assert filled(stage) == [NEW.url] and troubles(stage) == {None}
     old.is_down = True

@@ -12,6 +12,7 @@ Hosts take up a new fleet file one at a time, so the sites may name different st
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import islice
 
 from msgspec.structs import asdict, replace
 
@@ -19,8 +20,11 @@ from overfly.ground.records.schema import STORES, revision_of
 from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.fleets.product_store import ProductStoreSettings
+from overfly.model.jobs.receipt import RECEIPTS, Receipt
 from overfly.model.ports import ObjectStore, SiteHost, sleep
 from overfly.model.timeouts import SILENT_WALL_S
+
+_RECEIPTS_READ = 64
 
 
 class StoreRecord(codec.Extensible, frozen=True):
@@ -39,12 +43,12 @@ class StoreRecord(codec.Extensible, frozen=True):
     def with_filled(self, settings: ProductStoreSettings) -> "StoreRecord":
         return replace(self, filled=self.filled | {settings.url: asdict(settings)})
 
-    def with_done(self, site: str, url: str, sites: Sequence[str]) -> "StoreRecord":
-        if self.sites_without(url, sites):
+    def with_done(self, site: str, settings: ProductStoreSettings, sites: Sequence[str]) -> "StoreRecord":
+        if self.sites_without(settings.url, sites):
             return self
         if set(done := tuple(sorted({*self.done, site}))) < set(sites):
             return replace(self, done=done)
-        return replace(self, filled={at: table for at, table in self.filled.items() if at == url}, done=())
+        return replace(self, filled={}, done=()).with_filled(settings)
 
     def sites_without(self, url: str, sites: Sequence[str]) -> list[str]:
         return [site for site in sites if self.read_by.get(site) != url]
@@ -86,8 +90,10 @@ class KnownStores:
         name, url = self._host.name, self.own.url
         await self._change(lambda it: it if it.read_by.get(name) == url else it.with_site(name, None))
 
-    async def note_read(self, *, has_products: bool) -> None:
-        """Note that this site has read from its store, which it may know to have products already."""
+    async def note_read(self) -> None:
+        """Note that this site has read from its store. Its receipts may be older than the record, or outlast it."""
+        receipts = islice(self._host.disk.labels(RECEIPTS), _RECEIPTS_READ)
+        has_products = any(codec.decode(label, Receipt).url == self.own.url for _, label in receipts)
 
         def noted(record: StoreRecord) -> StoreRecord:
             record = record.with_site(self._host.name, self.own.url)
@@ -104,7 +110,7 @@ class KnownStores:
         return self.is_agreed
 
     async def note_done(self) -> None:
-        await self._change(lambda it: it.with_done(self._host.name, self.own.url, self._sites))
+        await self._change(lambda it: it.with_done(self._host.name, self.own.settings, self._sites))
 
     def why_not_agreed(self) -> str:
         sites = ", ".join(self._record.sites_without(self.own.url, self._sites))

@@ -30,7 +30,6 @@ from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.identity import FIRST_ERA, Era
 from overfly.model.inputs.decoding import UNDECODABLE
-from overfly.model.jobs.receipt import RECEIPTS
 from overfly.model.ports import Entry, SiteHost
 from overfly.model.timeouts import HUNG_WALL_S, STUCK_WALL_S
 
@@ -137,7 +136,7 @@ class Tenancy:
             self._held_since_s = math.inf
         try:  # The records are read last, so they have every mark of their own that the store had.
             if not self._stores.is_read_here:
-                await self._stores.note_read(has_products=any(host.disk.labels(RECEIPTS)))
+                await self._stores.note_read()
             records = await host.records.get_many([HEAD, STORE_MARK])
         except Unavailable:  # That has an alert of its own.
             records = []

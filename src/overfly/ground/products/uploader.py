@@ -22,7 +22,7 @@ from overfly.model.future import spawn
 from overfly.model.jobs.job import JobRecord
 from overfly.model.jobs.receipt import RECEIPTS, Receipt
 from overfly.model.ports import PRODUCTS, SiteHost, next_turn, sleep
-from overfly.model.timeouts import SAMPLE_WALL_S, SILENT_WALL_S
+from overfly.model.timeouts import PATIENCE_WALL_S, SAMPLE_WALL_S, SILENT_WALL_S
 
 _AT_ONCE = 4
 _RECEIPTS_PER_TURN = 64
@@ -42,6 +42,8 @@ class Uploader:
     _has_share: Callable[[], bool]
     _troubles: dict[Callable[[], _Chores], str] = field(default_factory=dict)
     _look_s: float = -math.inf
+    _all_started_s: float = math.inf
+    """By then the sites that were started together with this one have read from the store."""
 
     @property
     def trouble(self) -> str | None:
@@ -49,6 +51,7 @@ class Uploader:
         return next(iter(self._troubles.values()), None)
 
     def start(self) -> None:
+        self._all_started_s = self._host.now() + PATIENCE_WALL_S * self._host.speed
         for duty in (self._moves, self._deletions, self._looks, self._questions, self._relocations):
             spawn(self._keep_doing(duty))
 
@@ -81,7 +84,8 @@ class Uploader:
         after = ""
         while keys := [key for key, _ in islice(self._host.disk.labels(PRODUCTS, after), _AT_ONCE)]:
             if not await self._stores.note_filled():
-                yield [_refuse(self._stores.why_not_agreed())]
+                if self._stores.is_read_here and self._host.now() >= self._all_started_s:
+                    yield [_refuse(self._stores.why_not_agreed())]
                 return
             records = [record for record in await self._registry.records(keys) if record]
             # Two sites must still have a product when its delivery is logged.

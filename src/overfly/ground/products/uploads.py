@@ -89,7 +89,7 @@ class Uploads:
         try:
             if receipt and (receipt.owner == NO_OWNER or receipt.url != self.store.url):
                 read = partial(self._read_by_receipt, key, delivery)
-                if self._stores.is_agreed and await self.put(key, delivery, read):
+                if await self._stores.note_filled() and await self.put(key, delivery, read):
                     return True
             elif (
                 receipt

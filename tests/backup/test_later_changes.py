@@ -3,18 +3,26 @@
 from collections.abc import Iterator
 from pathlib import Path
 
+import pytest
 from msgspec.structs import replace
 
-from overfly.backup.lost_folders import Leftovers
+from overfly.backup.lost_folders import Leftovers, find_leftovers
 from overfly.backup.restore import restore_fleet
 from overfly.backup.take import take_backup
 from overfly.desk import progress
+from overfly.ground.records.schema import BACKED_UP
+from overfly.model import codec
 from overfly.model.calls.audit_log import Act, AnyEntry, records_of
+from overfly.model.calls.backup import TokenHash
+from overfly.model.calls.principal import Principal, Quota
+from overfly.model.errors import InputError
 from overfly.orders.order import Order
 from overfly.runtime.etcd import state
 from overfly.runtime.migrations.records import read_copies
+from overfly.security.tokens import hashes_in, initial_records
 from tests.backup.test_backups import Api
 from tests.backup.test_removed_products import Removing, fates
+from tests.backup.test_since_the_backup import site
 from tests.desk.test_clerk import HOUR_S, OVER_QUOTA, place, played
 from tests.desk.world import World
 from tests.fleets import SMALL, small
@@ -80,3 +88,16 @@ def test_a_deletion_that_a_backup_holds_is_in_its_trail_though_the_snapshot_lack
     api, data = DeletedBeforeItsCopy(DELETION.subject, is_shown=False), tmp_path / "data"
     assert fates(take_backup(api, tmp_path / "backup"), data, Leftovers(), DELETION.subject) == ["deleted"]
     assert records_of([DELETION]).keys() <= {entry.key for entry in restored_records(data).entries}
+
+
+def test_a_kept_token_is_the_one_that_the_latest_disk_has(tmp_path: Path) -> None:
+    backup = take_backup(Api(), tmp_path / "backup")
+    successor = TokenHash("11" * 32, Principal("ada", "analyst", Quota(jobs=1)))
+    later = {BACKED_UP: codec.encode(backup.manifest.mission_s)}
+    site(tmp_path / "replaced/site", also=later | initial_records([successor]))
+    restore_fleet(backup, SMALL, tmp_path / "data", ["ada"], find_leftovers(disks=[tmp_path / "replaced"]))
+    assert hashes_in({it.key: it.value for it in restored_records(tmp_path / "data").entries}) == (successor,)
+
+    site(tmp_path / "revoked/site", also=later)
+    with pytest.raises(InputError, match="has no token of 'ada'"):
+        restore_fleet(backup, SMALL, tmp_path / "none", ["ada"], find_leftovers(disks=[tmp_path / "revoked"]))

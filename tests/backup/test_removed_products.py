@@ -122,6 +122,22 @@ def test_a_restore_keeps_the_deletion_of_a_failed_jobs_product(tmp_path: Path) -
     assert fates(backup, tmp_path / "data", left, "later") == ["deleted"]
 
 
+def test_a_restore_sets_no_product_aside_that_had_expired_with_its_failed_job(tmp_path: Path) -> None:
+    made = delivered("later")
+    site(
+        tmp_path / "lost/site",
+        archived=[replace(made, status="failed", delivery=None, ended_s=5)],
+        products=[made],
+    )
+    backup = take_backup(Removing(horizon_s=6), tmp_path / "backup")
+    assert (
+        restore_fleet(
+            backup, SMALL, tmp_path / "data", (), find_leftovers(disks=[tmp_path / "lost"])
+        ).set_aside
+        == {}
+    )
+
+
 def test_a_restore_learns_of_later_removals_from_the_logs(tmp_path: Path) -> None:
     left = log(
         tmp_path / "lost",

@@ -11,7 +11,10 @@ from overfly.ground.records.families import Carried, after_restore
 from overfly.ground.records.schema import BACKED_UP, JOB, decode_record
 from overfly.model import codec
 from overfly.model.calls.audit_log import TOPICS, AnyEntry, count_key
+from overfly.model.calls.backup import TokenHash
 from overfly.model.identity import Era
+from overfly.runtime.migrations.tokens import token_upgrade
+from overfly.security.tokens import hashes_in
 
 _MOST_SITES = 5
 """A fleet is taken to have had so many control sites, unless a backup of its last era says otherwise."""
@@ -26,6 +29,9 @@ class RecordsCopy(NamedTuple):
     @property
     def backed_up_s(self) -> float:
         return codec.decode(self.records[BACKED_UP], float) if BACKED_UP in self.records else 0
+
+    def tokens(self) -> list[TokenHash]:
+        return list(hashes_in({**self.records, **token_upgrade(self.records)}))
 
     def trail(self) -> list[AnyEntry]:
         """Return the entries of the audit trail, each topic's in their order."""
@@ -48,6 +54,8 @@ class LaterRecords(NamedTuple):
     """Whether most sites' copies of the latest era were read whole. The newest of those has every change."""
     is_set_back: bool
     """Whether the latest era went on from records that were older than the backup, or from none."""
+    tokens: list[TokenHash]
+    """The tokens that the latest records accept, with their quotas."""
 
     def carried(self) -> Carried:
         sources = [copy.records for copy in self.copies]
@@ -74,4 +82,5 @@ def later_records(backup: Backup, newest_first: Iterable[RecordsCopy]) -> LaterR
     copies = [by_era[era] for era in sorted(by_era, reverse=True)]
     is_set_back = copies[0].era > manifest.era and copies[0].backed_up_s < manifest.mission_s
     sites = manifest.sites if manifest.sites and copies[0].era == manifest.era else _MOST_SITES
-    return LaterRecords(copies, 2 * len(witnesses) > sites, is_set_back)
+    tokens = copies[0].tokens() if later else backup.tokens()
+    return LaterRecords(copies, 2 * len(witnesses) > sites, is_set_back, tokens)

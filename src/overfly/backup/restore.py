@@ -6,9 +6,9 @@ for the rest it assumes the worst:
 - **Any job that was under way may have been delivered and fetched.** It is carried over as after an accepted loss: see
   `ground/records/carrying_over.py`. So is any job that was admitted after the backup. If such a job is of a later era
   than the backup, and has the key of one in it, it takes that one's place.
-- **Any token may have been revoked.** None is restored unless the operator names it, and the fleet's first token is
-  replaced. So no client can resubmit a job that the backup lacks until the operator has told it what happened and given
-  it a token.
+- **Any token may have been revoked.** None is restored unless the operator names it, and then as the latest records
+  have it. The fleet's first token is replaced. So no client can resubmit a job that the backup lacks until the operator
+  has told it what happened and given it a token.
 - **The policy of expiry may have been changed.** Nothing more expires until the operator sets one again.
 - **Any other permission may have been taken away,** unless most sites' records survive: see `records/families.py`.
 - **Any node may hold commands or data of jobs that the backup does not know.** Every node starts on an empty disk,
@@ -211,7 +211,7 @@ def _fill(
 
     Every site gets the whole archive and the records. Each product goes to the sites at which it belongs.
     """
-    kept, dropped = _choose_tokens(backup.tokens(), keep_tokens)
+    kept, dropped = _choose_tokens(since.later.tokens, keep_tokens)
     carried = since.later.carried()
     sites = _Sites(fleet, {site: SqliteDisk(folder) for site, folder in folders.items()}, since)
     for jobs in chain(backup.segments(), _in_segments(backup.recent_jobs())):
@@ -271,7 +271,9 @@ def _choose_tokens(tokens: list[TokenHash], keep: Collection[str]) -> tuple[list
     for name in keep:
         if name not in names:
             hint = suggestion(name, names) if names else "it has no tokens at all"
-            raise InputError(f"--keep-token: the backup has no token of {name!r}; {hint}")
+            raise InputError(
+                f"--keep-token: by its latest records, the fleet has no token of {name!r}; {hint}"
+            )
     return [t for t in tokens if t.holder.name in keep], [t for t in tokens if t.holder.name not in keep]
 
 

@@ -73,7 +73,7 @@ class Since:
         jobs = [*records, *self._saved.values()]
         self._removed = {
             *self._deleted,
-            *(job.job_id for job in jobs if self._horizon_of(job.era).shown(job).removed),
+            *(job.job_id for job in jobs if self._horizon_of(job.era).has_removed(job)),
         }
         self.horizon = self._common_horizon(jobs)
         for key, delivery in chain(delivered, ((key, its) for _, key, its in shelved)):

@@ -11,7 +11,7 @@ from overfly.model.operations.outage import PlannedOutage
 from overfly.model.ports import sleep
 from tests.new_orbits import Shift
 from tests.simulation.reading import Reading, reader
-from tests.simulation.stage import Stage, chain
+from tests.simulation.stage import Stage, chain, job
 from tests.simulation.test_outages import answer, service
 from tests.swarm.jobs import Json
 
@@ -78,12 +78,13 @@ def test_an_announced_outage_makes_no_readers_reader_late(tmp_path: Path) -> Non
     assert is_on_time(stage, "last")
 
 
-def test_a_drain_makes_no_reader_late(tmp_path: Path) -> None:
-    far, source = [Shift(3e4, 3.2e4, {})], west(lon=-66)
-    probe = staged(tmp_path / "camera", source, reading(), shifts=far)
-    task, deadline_s = probe.plan("west").tasks[0], tight_deadline_s(tmp_path, source, reading(), shifts=far)
-    drain = Shift(400, task.start_s - 100, {}, leaving=[task.node])
-    stage = staged(tmp_path, source, reading(deadline_s=deadline_s), shifts=[drain])
+@pytest.mark.parametrize("lon", [-66, 8])
+def test_a_drain_makes_no_reader_late(tmp_path: Path, lon: float) -> None:
+    far, source, later = [Shift(9e4, 9.9e4, {})], west(lon=lon, not_before_s=20_000), {"not_before_s": 19_900}
+    camera = staged(tmp_path / "camera", source, shifts=far).plan("west").tasks[0].node
+    deadline_s = tight_deadline_s(tmp_path, source, reading(**later), shifts=far)
+    drain = Shift(400, 9000, {}, leaving=[camera])
+    stage = staged(tmp_path, source, reading(deadline_s=deadline_s, **later), shifts=[drain])
     assert stage.keeps_every_promise().figures["late"] == 0
 
 
@@ -133,6 +134,23 @@ def test_a_source_is_not_given_up_while_a_reader_has_time(tmp_path: Path, has_ne
     assert stage.record("west").ended_s > stage.record("west").due_s + 6 * 3600
 
 
+@pytest.mark.parametrize("away_h", [4.5, 6.3, 9])
+def test_a_source_captures_again_what_would_expire_before_its_last_tile(
+    tmp_path: Path, away_h: float
+) -> None:
+    source = job(
+        "west", ("cap", "capture"), ("far", "capture"), ("join", "mosaic", "cap", "far"), size_mb=300
+    )
+    source["steps"][1] |= {"satellite": "s-003", "lon": -139.8}
+    deadline_s = tight_deadline_s(tmp_path, source | {"deadline_s": DAY_S}) + 900
+    stage = staged(tmp_path, source | {"deadline_s": deadline_s}, reading(deadline_s=3 * DAY_S))
+    stage.run(stage.plan("west").tasks[1].start_s - 30 - stage.now_s)
+    stage.strike("dropout", "s-003", for_s=deadline_s + away_h * 3600 - stage.now_s)
+    stage.busy_until_s += DAY_S
+    stage.keeps_every_promise()
+    assert is_on_time(stage, "joined")
+
+
 def test_an_overdue_source_is_given_up_with_its_last_reader(tmp_path: Path) -> None:
     stage = without_camera(tmp_path, reading(deadline_s=3 * DAY_S))
     stage.run(stage.record("west").due_s + 5 * 3600 - stage.now_s)
@@ -151,8 +169,7 @@ def test_no_reader_is_admitted_on_a_source_without_a_plan(
     stage.strike("dropout", "s-003", for_s=DAY_S)
     stage.until("failure", jobs=["west"])
     stage.run(stage.record("west").expected_s + 3000 - stage.now_s if is_overdue else GAP_S)
-    job = reading(source, key="late", deadline_s=DAY_S)
-    refusal = stage.ask(stage.leader(), "submit", "late", job)
+    refusal = stage.ask(stage.leader(), "submit", "late", reading(source, key="late", deadline_s=DAY_S))
     assert (refusal.code, refusal.may_pass) == (409, True) and "has no new plan yet" in refusal.reason
 
 
@@ -183,8 +200,8 @@ def test_a_source_that_ends_while_its_reader_waits_for_a_read_has_its_size(
 
     monkeypatch.setattr(owner, slow, slowly)
     assert stage.ask(stage.leader(), "submit", "joined", reader("west", "east")).code == 201
-    job = stage.ground_control.sequencer.jobs.saved["joined"].live.job
-    assert [step.size_mb for step in job.product_steps] == pytest.approx([360, 360])
+    steps = stage.ground_control.sequencer.jobs.saved["joined"].live.job.product_steps
+    assert [step.size_mb for step in steps] == pytest.approx([360, 360])
 
 
 def test_the_wait_for_a_source_to_be_saved_ends_with_the_term(

@@ -28,6 +28,11 @@ class EndedJobs:
     def add(self, job: JobId) -> None:
         self._ends[job.key] = _End(self._clock.now(), max(job.era, self._ends.get(job.key, _End()).era))
 
+    def forget(self, job: JobId) -> None:
+        """Note that a job has only expired. It may start over, and whatever comes late of its past has expired too."""
+        if job.key in self._ends and self._ends[job.key].era <= job.era:
+            del self._ends[job.key]
+
     def has_lately_ended(self, job: JobId) -> bool:
         return self._clock.now() - self._ended_s(job) < REMEMBER_END_S
 

@@ -81,6 +81,8 @@ class Terms(Struct, frozen=True):
     """The stores that the plan must do without, since other data is in their room, and from when it needed that."""
     took_s: dict[str, float] = {}
     """How long slow steps have taken. All that has not begun is planned afresh, with slots for steps as slow."""
+    starts_over: bool = False
+    """Whether `basis` has none of the job's data, so that the plan may deliver after that data has expired."""
 
 
 class RequestPlan(Struct):

@@ -60,7 +60,7 @@ class Announcements:
             node: (*senders, way.station, *(hop.to for hop in way.route))
             for node, way in plan.command_routes.items()
         } | {task.node: (live.planned_by,) for task in plan.tasks if fleet.is_station(task.node)}
-        self._commands.issue(live, live.expires_s(record, fleet), use_reserved_routes=not is_inherited)
+        self._commands.issue(live, live.expires_s(record), use_reserved_routes=not is_inherited)
 
     def end(self, record: JobRecord, live: LiveJob) -> float:
         """Log the job's end, and tell every node that may hold its data. Return when the last satellite will know."""

@@ -68,6 +68,10 @@ class Entries:
         is_rerun = self._attempts.replan(live.plan, plan) and (cause == "moved" or bool(revision.about))
         is_rerun &= not about or not self._state.losses(live.plan).about.issuperset(about)
         is_rerun &= not self._telemetry.is_slowed_by_hosts(revision.at_s)
+        if (least_s := plan.delivery_s - self._state.fleet.policy.repair.grace_s) > live.term_s(record):
+            # The job has started over, and its earlier attempts would expire before this plan could use them.
+            self._attempts.revival.forget_all()
+            live = replace(live, renewed_s=max(least_s, min(plan.delivery_s, self._telemetry.need.last_s)))
         live = replace(
             self._with_verdicts(live),
             plan=plan,

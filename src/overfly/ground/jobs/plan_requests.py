@@ -72,8 +72,10 @@ class PlanRequests:
         contacts = self._state.detector.broken_contacts(from_s)
         broken = frozenset(c for c in contacts if avoid.isdisjoint((c.witness, c.peer)))
         is_retake = asked.cause == "cloudy" or asked.terms.settle
-        last_s = self._telemetry.need.wanted_until_s(record) + self._policy.grace_s
-        due_s = min(last_s, asked.terms.by_s if is_retake else math.inf)
+        term_s = (
+            self._telemetry.need.wanted_until_s(record) if asked.terms.starts_over else live.term_s(record)
+        )
+        due_s = min(term_s + self._policy.grace_s, asked.terms.by_s if is_retake else math.inf)
         request = PlanRequest(
             live.job,
             from_s,

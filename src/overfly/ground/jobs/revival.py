@@ -75,6 +75,9 @@ class Revival:
             self._tasks.pop(output, None)
             self._inherited.pop(output, None)
 
+    def forget_all(self) -> None:
+        self._tasks, self._inherited = {}, {}
+
     def is_awaited(self, output: Output) -> bool:
         """Return whether `output` was replaced so recently that its satellite may still come back with it."""
         wait_s = self._state.fleet.policy.repair.revive_s

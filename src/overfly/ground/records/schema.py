@@ -49,7 +49,7 @@ from overfly.model.jobs.history import JobHistory, PlacedStep, Revision, placed_
 from overfly.model.jobs.job import Job, JobRecord
 from overfly.model.jobs.plan import Plan, Reservations, Task
 from overfly.model.jobs.refusals import PlanTooLarge, Refusal
-from overfly.model.messaging.messages import CloudLimit, Loan, Run, StepError, expires_s
+from overfly.model.messaging.messages import EXPIRY_S, CloudLimit, Loan, Run, StepError
 from overfly.model.operations.pause import Pause
 from overfly.model.ports import PAGE_BYTES, Entry, Reads
 
@@ -170,10 +170,15 @@ class LiveJob(Extensible, frozen=True):
     """The latest attempts that have met an error which may pass, each with its node."""
     is_wait_guessed: bool = False
     """Whether the client has not said how long it had waited, so that `held_up_by` may have cost it no time."""
+    renewed_s: float = 0.0
+    """If the job has started over for its readers' sake, the time that stands in for its deadline in `expires_s`."""
 
-    def expires_s(self, record: JobRecord, fleet: Fleet) -> float:
-        """Return when the data expires that is made under this plan."""
-        return expires_s(record.due_s, self.plan.delivery_s, fleet.policy.repair.grace_s)
+    def term_s(self, record: JobRecord) -> float:
+        """Return the deadline by which the data of the job's present attempts is dated."""
+        return max(record.due_s, self.renewed_s)
+
+    def expires_s(self, record: JobRecord) -> float:
+        return self.term_s(record) + EXPIRY_S
 
     @property
     def plans_made(self) -> int:

@@ -270,7 +270,7 @@ class LiveJobs:
     async def _close(self, asked: said.Close) -> Verdict:
         key, job = asked.key, self._announced(asked)
         try:
-            await self._vacating.close(job.live, job.live.expires_s(job.record, self._state.fleet))
+            await self._vacating.close(job.live, job.live.expires_s(job.record))
         except (Deposed, Unavailable):
             raise
         except Exception as error:

@@ -62,7 +62,7 @@ class Unfollowed:
     async def _vacate(self, record: JobRecord, live: LiveJob) -> bool:
         """Close the job as any other, and return False if that meets the bug too."""
         try:
-            await self._vacating.close(live, live.expires_s(record, self._state.fleet))
+            await self._vacating.close(live, live.expires_s(record))
         except Deposed:
             raise
         except Exception:

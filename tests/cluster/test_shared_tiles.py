@@ -19,7 +19,9 @@ from tests.simulation.reading import reader
 
 FIELD = shapely.Point(23.03, 37.9).buffer(0.06)
 NEXT_FIELD = shapely.Point(23.06, 37.9).buffer(0.06)
-POLICY = "[policy.pool]", "repeats = 1", "reuse = 0", "span_s = 86400", "hold_s = 7200"
+HOLD = "hold_s = 86400", "hold_share = 0.08333"
+"""Cells start after two hours, and may wait for any overflight of this small fleet."""
+POLICY = "[policy.pool]", "repeats = 1", "reuse = 0", "span_s = 86400", *HOLD
 SCALE = "byte_scale = 100"
 """At this, even the `change` of a field has enough pixels to share."""
 

@@ -1,5 +1,6 @@
 """Parts that crowd a place share tiles, through lost calls and desks that restart or are the clerk together."""
 
+import math
 from collections.abc import AsyncIterator
 
 import pytest
@@ -7,14 +8,15 @@ from msgspec.structs import replace
 
 from overfly.desk import progress
 from overfly.desk.books import Duty, area_key
+from overfly.desk.crowding import Crowding
 from overfly.model import codec
 from overfly.model.calls.principal import POOL, Principal
-from overfly.model.jobs.job import ErrorBody, Job, JobRecord
+from overfly.model.jobs.job import ErrorBody, Job, JobRecord, Quote
 from overfly.model.policy import PoolPolicy
 from overfly.orders.areas import Tile
 from overfly.orders.order import Order
 from overfly.orders.parts import Cut
-from overfly.orders.recipes import Terms
+from overfly.orders.recipes import Terms, job_over
 from tests.desk.test_clerk import played
 from tests.desk.world import World
 
@@ -38,6 +40,12 @@ class MergingWorld(World):
         super().write(
             replace(record, start_s=record.start_s + is_new * self.admitted[record.key].not_before_s)
         )
+
+    async def quote(self, job: Job, who: Principal) -> Quote | ErrorBody:
+        def dry_run() -> Quote | ErrorBody:
+            return self.refusal_of(job) or Quote(self.now_s, math.inf, self.now_s, self.now_s + 3000, 0, ())
+
+        return await self.call(dry_run)
 
     def readers_of(self, key: str) -> list[str]:
         return [
@@ -147,3 +155,54 @@ async def test_the_cells_of_a_lost_clerk_go_once_no_part_reads_them() -> None:
     assert world.discarded == {step.job for job in world.merging for step in job.product_steps}
     duty = world.books.get(Duty)
     assert duty and duty.cells_since_s > max(it.job.submitted_s for it in world.latest.values())
+
+
+async def crowded() -> MergingWorld:
+    world = MergingWorld()
+    for key in "ab":
+        await world.place(key, "ada")
+        await world.play(300)
+    return world
+
+
+@played
+async def test_no_cell_is_booked_for_an_analyst_over_quota() -> None:
+    world, over = await crowded(), ErrorBody("over quota", refused=True, may_pass=True, limit="jobs")
+    world.refusal_of = lambda job: over if job.key.startswith("over") else None
+    await world.place("over", "bob")
+    await world.play(7200)
+    assert world.books.get(Order, "over").parts[0].reason == "over quota"
+    assert POOL.owner not in {it.job.owner for it in world.latest.values()}
+
+
+@played
+async def test_parts_that_are_tried_together_book_no_cells_for_the_same_room_in_a_quota() -> None:
+    world, over = await crowded(), ErrorBody("over quota", refused=True, may_pass=True, limit="jobs")
+    world.refusal_of = lambda job: over if job.key.startswith("wide") and world.merging else None
+    cuts = [Cut((Tile(0.01, lon),), (lon, 0, lon + 0.1, 0.2), 100) for lon in (-0.53, 0.01, 0.55)]
+    await world.place("wide", "bob", cuts)
+    await world.play(900)
+    [merging] = world.merging
+    assert {key for key, it in world.latest.items() if it.job.owner == POOL.owner} == {*merging.source_keys}
+
+
+@pytest.mark.parametrize(
+    ("who", "tile", "later_s", "is_held"),
+    [
+        ("bob", CUTS[0].tiles[0], 0, True),
+        ("ada", CUTS[0].tiles[0], 0, False),
+        ("bob", Tile(5, 5), 0, False),
+        ("bob", CUTS[0].tiles[0], 20_000, False),
+    ],
+)
+@played
+async def test_a_dry_run_counts_the_hold_only_where_others_crowd_its_place_and_time(
+    who: str, tile: Tile, later_s: float, is_held: bool
+) -> None:
+    world = await crowded()
+    fleet, orders = world.fleet, world.books.all(Order)
+    crowding = Crowding(
+        fleet.pool, fleet.epoch, orders, Principal(who, "analyst"), fleet.date_of(world.now_s)
+    )
+    job = job_over([tile], "mosaic", orders[0].terms)
+    assert crowding.hold_s(job, world.now_s + later_s) == is_held * fleet.pool.hold_s

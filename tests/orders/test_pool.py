@@ -10,12 +10,13 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from overfly.imaging.footprints import ground_of
+from overfly.model.calls.principal import FIRST_OPERATOR, POOL, Principal, Quota
 from overfly.model.future import spawn
 from overfly.model.jobs.job import Job, Step
 from overfly.model.policy import PoolPolicy
 from overfly.orders.areas import Tile
 from overfly.orders.cells import cells_under, shape_of
-from overfly.orders.pool import Pool
+from overfly.orders.pool import Forecast, Pool
 from overfly.orders.recipes import Terms, job_over
 
 HERE = Tile(23.01, 90.02)
@@ -27,6 +28,9 @@ class Ground:
         self.now_s, self.admits, self.orders = 0.0, True, 0
         self.cells: dict[str, tuple[Job, float]] = {}
         self.cancelled: list[str] = []
+        self.own: Forecast | None = Forecast(2000)
+        self.cell_s = self.merged_s = 2000.0
+        """What the dry runs of an order's own captures, of a cell and of their merging say."""
         policy = PoolPolicy(repeats=2, reuse=reuse)
         self.pool = Pool(policy, datetime(2027, 1, 4, tzinfo=UTC), self, "ABCDE", {})
         for _ in range(crowd):
@@ -36,17 +40,26 @@ class Ground:
         self.cells[cell.key] = cell, self.now_s + cell.not_before_s
         return self.cells[cell.key][1] if self.admits else None
 
+    async def dry_run(self, job: Job, who: Principal) -> Forecast | None:
+        if who == POOL or job.product_steps:
+            return Forecast(self.merged_s if job.product_steps else self.cell_s)
+        is_over = who.quota and sum(step.size_mb for step in job.steps) > 1000 * who.quota.capture_gb
+        return Forecast(limit="capture_gb") if is_over else self.own
+
     def new_key(self) -> str:
         return f"cell-{len(self.cells)}"
 
     def discard(self, key: str) -> None:
         self.cancelled.append(key)
 
-    def order(self, tile: Tile = HERE, customer: str | None = None, **terms: object) -> list[str]:
+    def order(
+        self, tile: Tile = HERE, customer: str | None = None, quota: Quota | None = None, **terms: object
+    ) -> list[str]:
         """Return the cells that serve a new order."""
         self.orders += 1
         order = job_over([tile], "change", replace(TERMS, **{"key": str(self.orders)} | terms))
-        job = spawn(self.pool.job_for(order, self.now_s, self.now_s, customer)).result()
+        who = Principal(customer, "analyst", quota) if customer else FIRST_OPERATOR
+        job = spawn(self.pool.job_for(order, self.now_s, self.now_s, who)).result()
         return [step.job for step in job.product_steps]
 
 
@@ -165,3 +178,52 @@ def test_a_cell_is_cancelled_with_its_last_order_and_serves_no_other_then() -> N
     ground.pool.release("b")
     assert ground.cancelled == cells
     assert set(cells).isdisjoint(ground.order())
+
+
+@pytest.mark.parametrize(
+    "own", [None, *(Forecast(limit=limit) for limit in ("jobs", "capture_gb", "fair_share", "paused"))]
+)
+def test_no_cell_is_booked_for_an_order_that_a_limit_may_keep_out(own: Forecast | None) -> None:
+    ground = Ground()
+    ground.own = own
+    assert (ground.order(customer="ada"), ground.cells) == ([], {})
+
+
+def test_an_order_over_a_fair_share_may_use_the_cells_that_others_have_booked() -> None:
+    ground = Ground()
+    cells = ground.order()
+    ground.own = Forecast(limit="fair_share")
+    assert ground.order(customer="ada") == cells != []
+
+
+@pytest.mark.parametrize(("capture_gb", "cells"), [(11, 0), (12, 4)])
+def test_an_order_shares_only_if_its_quota_has_room_for_its_cells_captures(
+    capture_gb: int, cells: int
+) -> None:
+    ground = Ground()
+    assert len(ground.order(customer="ada", quota=Quota(capture_gb=capture_gb))) == len(ground.cells) == cells
+
+
+def test_no_cell_is_booked_that_would_come_over_a_hold_later_than_own_captures() -> None:
+    ground = Ground()
+    ground.cell_s += PoolPolicy().hold_s + 1
+    assert (ground.order(), ground.cells) == ([], {})
+
+
+def test_an_order_whose_merging_would_come_over_a_hold_later_has_its_own_captures() -> None:
+    ground = Ground()
+    ground.merged_s += PoolPolicy().hold_s + 1
+    assert (ground.order(), ground.cancelled) == ([], list(ground.cells))
+
+
+def test_an_order_that_has_no_plan_of_its_own_shares_cells_that_come_at_any_time() -> None:
+    ground = Ground()
+    ground.own, ground.cell_s, ground.merged_s = Forecast(), 9000, 9500
+    assert ground.order()
+
+
+def test_an_order_in_doubt_keeps_its_cells_whatever_a_dry_run_would_say_by_now() -> None:
+    ground = Ground()
+    cells = ground.order(key="a")
+    ground.own, ground.merged_s = None, math.inf
+    assert (ground.order(key="a"), ground.cancelled) == (cells, [])

@@ -6,12 +6,17 @@ import pytest
 
 from overfly.imaging.camera import tile_bounds
 from overfly.imaging.product import describe
-from overfly.model.calls.principal import FIRST_OPERATOR, Principal, Quota
+from overfly.model.calls.principal import FIRST_OPERATOR, POOL, Principal, Quota
+from overfly.model.future import Future
+from overfly.model.jobs.job import Answer
+from overfly.model.timeouts import PATIENCE_WALL_S
 from overfly.orders.areas import Tile
+from overfly.runs.calls import Call
 from tests.simulation.pooling import HERE, Crowd
 from tests.simulation.reading import Reading, reader
+from tests.simulation.stage import chain
 from tests.swarm.jobs import Json
-from tests.swarm.pooling import order
+from tests.swarm.pooling import EAGER, order
 
 BESIDE = Tile(HERE.lat + 0.01, HERE.lon - 0.01)
 
@@ -94,6 +99,28 @@ def test_orders_are_delivered_once_each_though_the_leader_is_lost_among_their_ce
     assert stage.cells_of("a") == stage.cells_of("b") != []
 
 
+def test_an_order_has_its_own_captures_if_cells_would_miss_its_overflight(tmp_path: Path) -> None:
+    stage = Crowd(tmp_path, order("a", HERE), policy=EAGER)
+    stage.keeps_every_promise()
+    assert stage.record("a").status == "delivered"
+    assert not any(record.key.startswith("cell") for record in stage.records())
+
+
+@pytest.mark.parametrize("has_new_leader", [False, True])
+def test_a_quota_counts_the_captures_of_the_cells_that_a_job_reads(
+    tmp_path: Path, has_new_leader: bool
+) -> None:
+    """A cell captures 1.2 GB, and its product has 0.36."""
+    stage, bob = Reading(tmp_path), Principal("bob", "analyst", Quota(capture_gb=2), merges_cells=True)
+    stage.until("booked", job="east")
+    assert stage.call(lambda core: core.service.submit(chain("cell", not_before_s=3000), POOL)).code == 201
+    assert stage.call(lambda core: core.service.submit(reader("cell", key="first"), bob)).code == 201
+    if has_new_leader:
+        stage.strike("reboot", stage.leader(), for_s=100)
+        stage.run(600)
+    assert stage.call(lambda core: core.service.submit(reader("cell"), bob)).limit == "capture_gb"
+
+
 def outlined(op: str | None, lon: float = -140, source: str = "west") -> Json:
     job = reader(source, op=op)
     job["steps"][0]["outline"] = [[[lon, -20], [lon + 0.05, -20], [lon, -19.95]]]
@@ -121,3 +148,21 @@ def test_only_a_part_of_one_rectified_tile_is_an_outline(
     answer = stage.ask(stage.leader(), "submit", "other", job | {"key": "other"})
     assert answer.code == code
     assert reason is None or reason in answer.reason
+
+
+def test_an_order_that_is_sent_again_after_a_refusal_has_waited_since_its_first_try(tmp_path: Path) -> None:
+    """Its second client has not heard the refusal, and does not say how long it has waited."""
+    stage, waits_wall_s = Crowd(tmp_path), []
+
+    def refuse(_: str, call: Call) -> Future[Answer | None]:
+        waits_wall_s.append(call.waited_wall_s)
+        (refusal := Future[Answer | None]()).resolve(Answer(409, is_refusal=True))
+        return refusal
+
+    pool, speed = stage._simulation.analysts._pooling, stage.world.timeline.speed
+    for gap_wall_s in (0, 5, PATIENCE_WALL_S + 1):
+        stage.run(gap_wall_s * speed)
+        pool._transport = refuse
+        assert pool("", Call("submit", "far", order("far", Tile(10, 30)))).result().code == 409
+        pool._transport = stage.world.call
+    assert waits_wall_s == pytest.approx([0, 5, 0])

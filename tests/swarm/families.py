@@ -33,6 +33,7 @@ ADDITIONS = {
     seeds.FIRST_PREVIEWING: 0.2,
     seeds.FIRST_READING: 0.3,
     seeds.FIRST_POOLING: 0.3,
+    seeds.FIRST_THRONGING: 0.05,
     seeds.FIRST_ANNOUNCING: 0.2,
 }
 """What can be added to any seed, and the share of seeds that get it."""

@@ -16,7 +16,7 @@ from overfly.orders.recipes import Terms, job_over
 from overfly.workloads.scenario import Scenario
 from overfly.workloads.workload import MAX_TAIL_S, Submission, run_limit_s
 from tests.swarm.fleets import fleet_of
-from tests.swarm.jobs import Json
+from tests.swarm.jobs import LONGEST_DEADLINE_S, Json
 from tests.swarm.reading import watching_sources
 from tests.swarm.trial import Outcome, Trial
 
@@ -36,7 +36,7 @@ def pooled() -> Any:
     return patch("tests.swarm.trial.Scenario", lambda *paths: Scenario(*paths, pool=True))
 
 
-def with_crowd(rng: Random, workload: Sequence[Submission]) -> list[Submission]:
+def with_crowd(rng: Random, workload: Sequence[Submission], *, is_large: bool = False) -> list[Submission]:
     """Return `workload` with orders for one place, of which some are cancelled, repeated or take each other's keys."""
     lat, lon = rng.uniform(-60, 60), rng.choice((rng.uniform(-179, 179), rng.uniform(-179, 179), 179.9))
     first_s, dawn_s = rng.uniform(0, 1800), rng.choice((0, 0, 5400))
@@ -44,14 +44,16 @@ def with_crowd(rng: Random, workload: Sequence[Submission]) -> list[Submission]:
         ({}, {}, {"max_off_nadir_deg": 48}, {"min_sun_elevation_deg": 10, "start": "when_possible"})
     )
     lines: list[Submission] = []
-    for number in range(rng.choice((6, 10, 16))):
+    for number in range(rng.choice((40, 60) if is_large else (6, 10, 16))):
         at_s = round(first_s + rng.uniform(0, 1200), 1)
         job = order(
             f"{ORDER}{number if rng.random() < 0.95 else 0}",
             *_tiles(rng, lat, lon),
             recipe=rng.choice(("mosaic", "change")),
             priority=rng.choice(("routine", "routine", "urgent")),
-            deadline_s=rng.choice((7200, 10_800, 10_800, 21_600)),
+            deadline_s=rng.choice(
+                (3600, 7200, 21_600, LONGEST_DEADLINE_S) if is_large else (7200, 10_800, 10_800, 21_600)
+            ),
             not_before_s=max(0, dawn_s + rng.uniform(0, 300) - at_s) if dawn_s else 0,
             tile_mb=rng.choice((400, 500, 600)),
             **shared,
@@ -75,7 +77,8 @@ def _tiles(rng: Random, lat: float, lon: float) -> list[Tile]:
     return [Tile(*centre) for centre in centres]
 
 
-def pooling(seed: int, base: type[Trial]) -> type[Trial]:
+def pooling(seed: int, base: type[Trial], *, is_large: bool = False) -> type[Trial]:
+    """A large crowd has deadlines that are far apart, and is played with the default policy."""
     rng = Random(f"{seed} pool")
 
     class PoolingTrial(watching_sources(base)):
@@ -86,8 +89,10 @@ def pooling(seed: int, base: type[Trial]) -> type[Trial]:
                 super().__init__(folder, shape, workload, *given, **more)
                 return
             with pooled():
-                more["policy"] = f"{more.get('policy', '')}\n{EAGER}"
-                super().__init__(folder, shape, lines := with_crowd(rng, workload), *given, **more)
+                more["policy"] = more.get("policy", "") + ("" if is_large else f"\n{EAGER}")
+                super().__init__(
+                    folder, shape, lines := with_crowd(rng, workload, is_large=is_large), *given, **more
+                )
             # In winter, the crowd may wait for days until it has daylight.
             self.busy_until_s = max(self.busy_until_s, run_limit_s(lines, self.world.fleet) - MAX_TAIL_S)
 

@@ -118,6 +118,8 @@ FIRST_READING = 10_000_000_000_000_000
 """Likewise, with jobs that read other jobs' products, if the fleet has `[ground]`."""
 FIRST_POOLING = 100_000_000_000_000_000
 """Likewise, with a crowd of orders that share tiles, if the fleet can merge them."""
+FIRST_THRONGING = 2 * FIRST_POOLING
+"""Likewise, with a crowd that is large enough for the pool's default policy. It takes the place of a small one."""
 FIRST_ANNOUNCING = 1_000_000_000_000_000_000
 """Likewise, with outages that are announced and do not happen."""
 LOW_SPEEDS = (30, 10, 30, 10, 30, 10, 3, 1)
@@ -152,7 +154,9 @@ def play(seed: int, folder: Path | None = None, new_trial: type[Trial] = Trial) 
         result = play(seed - FIRST_ANNOUNCING, folder, announcing(seed, new_trial))
         return result._replace(seed=seed, setting=f"{result.setting}, announced outages")
     if seed >= FIRST_POOLING:
-        result = play(seed - FIRST_POOLING, folder, pooling(seed, new_trial))
+        result = play(
+            seed % FIRST_POOLING, folder, pooling(seed, new_trial, is_large=seed >= FIRST_THRONGING)
+        )
         return result._replace(seed=seed, setting=f"{result.setting}, shared tiles")
     if seed >= FIRST_READING:
         result = play(seed - FIRST_READING, folder, reading(seed, new_trial))

@@ -29,3 +29,7 @@ def test_orders_that_share_tiles_keep_every_promise(seeds: range) -> None:
 
 def test_an_order_whose_cells_wait_long_for_admission_keeps_every_promise() -> None:
     assert play(FIRST_POOLING + 501_740_067).problems == []
+
+
+def test_an_order_that_two_clients_send_keeps_every_promise() -> None:
+    assert play(101_000_000_105_740_490).problems == []

@@ -11,12 +11,13 @@ from msgspec.structs import replace
 
 from overfly.api.on_behalf import WINDOW, side_by_side
 from overfly.desk import progress
+from overfly.desk.crowding import has_own_captures
 from overfly.desk.desk import Desk
 from overfly.desk.desk_pool import DeskPool
 from overfly.desk.rounds import Round
 from overfly.model.calls.principal import Principal
 from overfly.model.errors import Unavailable
-from overfly.model.jobs.job import ErrorBody, JobRecord
+from overfly.model.jobs.job import ErrorBody, Job, JobRecord
 from overfly.orders.joining import joining_job
 from overfly.orders.order import Order, Part
 from overfly.orders.parts import Cut
@@ -149,16 +150,23 @@ class Submitter:
             return None
         if number == len(order.parts):
             return await self._ground.submit(joining_job(replace(order, joined=part)), who, is_wanted)
-        job = job_over(
-            cut.tiles, order.recipe, progress.terms_of(order, part, now), self._ground.fleet.each_tile
-        )
-        # The periods of a standing order are compared pixel by pixel, so each has captures of its own.
-        if not (order.terms.own_captures or order.standing):
-            merging = await self._pool.job_for(job, who, (now - self._ground.fleet.epoch).total_seconds())
-            if merging is not job:
+
+        def job_at(now: datetime) -> tuple[Job, float]:
+            terms, fleet = progress.terms_of(order, part, now), self._ground.fleet
+            return job_over(cut.tiles, order.recipe, terms, fleet.each_tile), (
+                now - fleet.epoch
+            ).total_seconds()
+
+        job, now_s = job_at(now)
+        if has_own_captures(progress.terms_of(order, part, now), order.standing):
+            return await self._ground.submit(job, who, is_wanted)
+        async with self._pool.turn(job, who, now_s) as has_waited:
+            if has_waited:
+                job, now_s = job_at(await self._ground.now())
+            if (merging := await self._pool.job_for(job, who, now_s)) is not job:
                 answer = await self._ground.submit(merging, replace(who, merges_cells=True), is_wanted)
                 if isinstance(answer, JobRecord):
                     return answer
                 if answer.refused:  # Only a refusal overtakes the earlier tries.
                     self._pool.release(job.key)
-        return await self._ground.submit(job, who, is_wanted)
+            return await self._ground.submit(job, who, is_wanted)

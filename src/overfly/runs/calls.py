@@ -19,7 +19,7 @@ MAX_BACKOFF_WALL_S = 0.8
 
 
 class Call(Struct, frozen=True):
-    kind: Literal["submit", "status", "product", "cancel"]
+    kind: Literal["submit", "status", "product", "cancel", "quote"]
     key: str
     """The job's key, or the empty string for a submission whose job has no valid key."""
     job: object = None

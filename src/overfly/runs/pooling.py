@@ -11,6 +11,7 @@ from itertools import count
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from overfly.model.calls.principal import Principal
 from overfly.model.errors import InputError
 from overfly.model.events.jobs import Pooled
 from overfly.model.fleets.fleet import Fleet
@@ -18,8 +19,8 @@ from overfly.model.future import Future, spawn
 from overfly.model.jobs.job import Answer, Job, JobRecord
 from overfly.model.jobs.job_format import fingerprint, job_to_json, key_of, parse_job
 from overfly.model.ports import Clock
-from overfly.model.timeouts import FROZEN_WALL_S
-from overfly.orders.pool import Pool
+from overfly.model.timeouts import FROZEN_WALL_S, PATIENCE_WALL_S
+from overfly.orders.pool import Forecast, Pool
 from overfly.orders.resolution import resolutions_m
 from overfly.runs.calls import Call, Caller, Transport
 from overfly.runs.record import Record
@@ -63,10 +64,14 @@ class Pooling:
         self._clock, self._transport, self._fleet, self._record = clock, transport, fleet, record
         self._errands = errands
         self.caller = Caller(clock, transport, fleet.sites, record.cell_history, seed + 1)
+        self._asker = Caller(clock, transport, fleet.sites, lambda _: None, seed + 2)
+        """It makes the dry runs, which change nothing and so are in no history."""
         taken = {key_of(line.job) for line in workload}
         self._keys = (key for number in count(1) if (key := f"cell-{number}") not in taken)
         self._pool = Pool(fleet.policy.pool, fleet.epoch, self, fleet.merging_sites, resolutions_m(fleet))
         self._placed: dict[str, _Placed] = {}
+        self._refused: dict[tuple[str, str], tuple[float, float]] = {}
+        """By key and fingerprint, when each refused order was first tried, and when it was refused."""
         self._turns: dict[str, Future[Answer | None]] = {}
         self._cells: dict[str, Submission] = {}
         self._ended: set[str] = set()
@@ -100,6 +105,10 @@ class Pooling:
         except InputError:
             return await submit(call.job)
         if (placed := self._placed.get(call.key)) is None:
+            # Another client of the same order may not have heard the refusal, and has waited since the first try.
+            first_s, refused_s = self._refused.pop((call.key, fingerprint(order)), (tried_s, came_s))
+            if came_s <= refused_s + PATIENCE_WALL_S * clock.speed:
+                tried_s = min(tried_s, first_s)
             job = await self._pool.job_for(order, tried_s, clock.now())
             placed = self._placed[call.key] = _Placed(order, tried_s, job)
         elif fingerprint(placed.order) != fingerprint(order):
@@ -121,7 +130,7 @@ class Pooling:
         if answer := await submit(call.job):
             placed.is_admitted |= answer.code < 300
             if answer.code in (409, 422) and not placed.is_admitted:
-                del self._placed[call.key]
+                self._refused[call.key, fingerprint(order)] = self._placed.pop(call.key).at_s, clock.now()
         return answer
 
     def _log(self, site: str, placed: _Placed) -> None:
@@ -142,6 +151,14 @@ class Pooling:
 
     def new_key(self) -> str:
         return next(self._keys)
+
+    async def dry_run(self, job: Job, _: Principal) -> Forecast | None:
+        clock, call = self._clock, Call("quote", job.key, job_to_json(job))
+        last_s = clock.now() + FROZEN_WALL_S * clock.speed
+        answer = await self._asker.ask_until_final(job.key, call, lambda: clock.now() > last_s)
+        if answer is None:
+            return None
+        return Forecast(answer.quote.expected_s) if answer.quote else Forecast(limit=answer.limit)
 
     async def submit(self, cell: Job) -> float | None:
         line = self._cells[cell.key] = Submission(self._clock.now(), job_to_json(cell))

@@ -125,6 +125,8 @@ class World:
 
         def serve(core: SiteCore, is_waiting: IsWaiting, left: Future[None]) -> Future[Answer]:
             service = core.service
+            if call.kind == "quote":
+                return spawn(_dry_run(service, call.job))
             handlers: dict[str, Callable[[str, Principal], Future[Answer]]] = {
                 "status": service.status,
                 "product": partial(_whole_product, service),
@@ -213,6 +215,11 @@ class World:
         if isinstance(machine.core, StationCore):
             machine.listen(machine.core)
         return machine
+
+
+async def _dry_run(service: JobService, job: object) -> Answer:
+    said = await service.quote(job, FIRST_OPERATOR)
+    return said if isinstance(said, Answer) else Answer(200, quote=said)
 
 
 def _whole_product(service: JobService, key: str, who: Principal) -> Future[Answer]:

@@ -24,10 +24,10 @@ from overfly.ground.sequencer.needs import Needs, Saved
 from overfly.ground.sequencer.sharding.shards import Shards
 from overfly.ground.stream.messages import PlanStanding, WatchSources
 from overfly.imaging.extent import extent_deg_of
-from overfly.model.calls.principal import Principal
+from overfly.model.calls.principal import POOL, Principal
 from overfly.model.errors import InputError, Unavailable
 from overfly.model.jobs.history import JobHistory
-from overfly.model.jobs.job import PRODUCT, Job, JobRecord, Step
+from overfly.model.jobs.job import CAPTURE, PRODUCT, Job, JobRecord, Step
 from overfly.model.jobs.job_format import check_outline, check_outputs, kinds_of, rectified_tile
 from overfly.model.jobs.refusals import BadInput, Obstacle, Refusal
 from overfly.model.jobs.sources import NO_NEED, Need, NeedChanged, Source, SourcesChanged
@@ -187,8 +187,14 @@ class Sources:
         kind = kinds_of(job, fleet)[job.product] if job and fleet.has_plug_ins else None
         size_mb = record.delivery.size_mb if record.delivery else live.plan.tasks[-1].size_mb if live else 0
         extent_deg = extent_deg_of(job) if job else None
+        captures = (it for it in job.steps if it.op == CAPTURE) if job and record.owner == POOL.owner else ()
         return replace(
-            step, size_mb=size_mb, era=record.era, yields=kind or step.yields, extent_deg=extent_deg
+            step,
+            size_mb=size_mb,
+            era=record.era,
+            yields=kind or step.yields,
+            extent_deg=extent_deg,
+            captured_mb=sum((it.size_mb for it in captures), 0.0),
         )
 
     # While readers are under way

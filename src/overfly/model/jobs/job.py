@@ -80,6 +80,8 @@ class Step(Extensible, frozen=True, omit_defaults=True, gc=False):
     """The side of the pixels that a processing step yields, or in which it finds detections, if that was ordered."""
     extent_deg: tuple[float, float, float, float, float] | None = None
     """The box around a `product` step's captures, and their ground in square degrees. Admission fills this in."""
+    captured_mb: float = 0.0
+    """If a `product` step reads a shared tile, the size of that one's capture. Admission fills this in too."""
 
     @property
     def source(self) -> JobId:

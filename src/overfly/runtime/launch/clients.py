@@ -25,7 +25,7 @@ from overfly.model.fleets.fleet import Fleet
 from overfly.model.fleets.fleet_file import texts_of
 from overfly.model.fleets.new_orbits import NewOrbits
 from overfly.model.future import Future, spawn
-from overfly.model.jobs.job import Answer, JobRecord
+from overfly.model.jobs.job import Answer, JobRecord, Quote
 from overfly.model.jobs.job_format import GEOJSON, GEOTIFF
 from overfly.model.timeouts import CALL_WALL_S, FROZEN_WALL_S, SAMPLE_WALL_S
 from overfly.runs.analysts import Analysts
@@ -94,6 +94,8 @@ class HttpTransport:
         method, url, body = "GET", f"{self._urls[site]}/v1/jobs", None
         if call.kind == "submit":
             method, body = "POST", json.dumps(call.job).encode()
+        elif call.kind == "quote":
+            method, url, body = "POST", f"{self._urls[site]}/v1/quotes", json.dumps(call.job).encode()
         else:
             method = "DELETE" if call.kind == "cancel" else "GET"
             url += "/" + quote(call.key, safe="", errors="surrogatepass")
@@ -107,6 +109,8 @@ class HttpTransport:
         code = 503 if response.status == QUESTION else response.status
         if response.content_type in (GEOTIFF, GEOJSON):
             return Answer(code, body=content)
+        if code < 300 and call.kind == "quote":
+            return Answer(code, quote=codec.decode_json(content, Quote))
         if code < 300:
             return Answer(code, codec.decode_json(content, JobRecord))
         if response.content_type != "application/json":

@@ -7,7 +7,7 @@ that it passes the check, so requests that are planned side by side cannot excee
 from collections.abc import Callable
 
 from overfly.ground.sequencer.admission.fair_share import FairShare
-from overfly.ground.sequencer.admission.usage import Usage
+from overfly.ground.sequencer.admission.usage import Usage, quota_mb
 from overfly.model.calls.principal import DEFAULT_QUOTA, Principal, Quota
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.jobs.job import Job, Limit
@@ -56,7 +56,8 @@ class AnalystLimits:
             await self._host.shares.turn(Share.BOOKINGS)
         name, usage = who.owner, supposed() if supposed else self._usage
         shares = FairShare(self._fleet, usage, self._sky) if supposed else self._fair_share
-        _check_quota(name, quota, usage.data_of(job) / 1000, usage.jobs[name], usage.data_mb[name] / 1000)
+        more_mb = quota_mb(job, usage.data_of(job))
+        _check_quota(name, quota, more_mb / 1000, usage.jobs[name], usage.quota_mb[name] / 1000)
         _check_size(name, quota, usage.record_bytes[name])
         if who.is_expedited:
             return

@@ -51,6 +51,7 @@ class _Counted(NamedTuple):
     owner: str
     data_mb: int
     record_bytes: int
+    quota_mb: int
 
 
 class _Reserved(NamedTuple):
@@ -60,6 +61,13 @@ class _Reserved(NamedTuple):
     captures: list[_Capture]
     product_bytes: int
     station_bytes: Counter[str]
+
+
+def quota_mb(job: Job, data_mb: int) -> int:
+    """Return what a quota counts for a job with so much data. It counts the captures of shared tiles for each job that
+    reads them, though the fleet stores them once.
+    """
+    return max(data_mb, round(sum(step.captured_mb for step in job.product_steps)))
 
 
 class Usage:
@@ -75,6 +83,8 @@ class Usage:
         """By owner: how many jobs count against the quota, and their data."""
         self.record_bytes = Counter[str]()
         """By owner: the size of those jobs themselves. Every site keeps several copies of each in memory."""
+        self.quota_mb = Counter[str]()
+        """By owner: what the quota counts for the data of those jobs."""
         self.all_data_mb = 0
         self._counted: dict[str, _Counted] = {}
         self._reserved: dict[str, _Reserved] = {}
@@ -96,7 +106,8 @@ class Usage:
         """Count a job against its owner's quota, unless it is counted already."""
         if job.key not in self._counted:
             size_bytes = len(codec.encode(job)) + _STEP_BYTES * len(job.steps)
-            counted = self._counted[job.key] = _Counted(owner, self.data_of(job), size_bytes)
+            data_mb = self.data_of(job)
+            counted = self._counted[job.key] = _Counted(owner, data_mb, size_bytes, quota_mb(job, data_mb))
             self._add_job(counted, 1)
 
     def discount(self, key: str) -> None:
@@ -108,6 +119,7 @@ class Usage:
         self.jobs[job.owner] += sign
         self.data_mb[job.owner] += sign * job.data_mb
         self.record_bytes[job.owner] += sign * job.record_bytes
+        self.quota_mb[job.owner] += sign * job.quota_mb
         self.all_data_mb += sign * job.data_mb
 
     def follow(self, record: JobRecord, job: Job, plan: Plan, *, is_inherited: bool = False) -> None:
@@ -251,6 +263,7 @@ class SupposedUsage(Usage):
     def count_all_but(self, ended: Container[str]) -> None:
         """Count the real jobs and the supposed ones against the quotas, but for those that will have `ended`."""
         self.jobs, self.data_mb, self.record_bytes, self.all_data_mb = Counter(), Counter(), Counter(), 0
+        self.quota_mb = Counter()
         for key, job in (self._real._counted | self._counted).items():
             if key not in ended:
                 self._add_job(job, 1)

@@ -124,3 +124,17 @@ def test_a_setback_is_logged_with_one_unexplained_incident_at_most() -> None:
     watch.at_tick(2060)
     logged = [(event["kind"], event["jobs"]) for event in watch.host.events[3:]]
     assert logged == [("unexplained", ["a"]), ("outage", ["b"])]
+
+
+def test_each_piece_of_evidence_is_logged_once_however_many_jobs_follow() -> None:
+    watch = Watch()
+    watch.at(1000)
+    for witness in (WITNESS, OTHER):
+        watch.misses(witness, CAMERA, 1000)
+    for number in range(100):
+        watch.incidents.setback("plan_broken", [CAMERA], f"job {number}", 900)
+        watch.at_tick(1001 + number)
+    [incident] = watch.incidents.listed(100).incidents
+    logged = [failure for event in watch.host.events for failure in event["evidence"]]
+    assert (len(watch.host.events), len(incident.evidence)) == (100, 6)
+    assert Counter(logged) == Counter(incident.evidence)

@@ -6,7 +6,7 @@ explains it: one that is about its nodes, at its time. If none turns up within `
 heard from, it becomes an incident itself. An outage that is found later still may take that over.
 
 The leader keeps the latest incidents of its term in memory, and logs an `incident` event when one opens, ends or sets
-more jobs back.
+more jobs back. That has only the evidence and the jobs that are new.
 """
 
 import math
@@ -68,6 +68,7 @@ class _Case:
     """The jobs that it has set back, each with the latest sign of that."""
     logged_jobs: int = 0
     """How many of `jobs` earlier events have named. Each event names only the jobs that are new."""
+    logged_signs: int = 0
     is_new: bool = True
 
     def __post_init__(self) -> None:
@@ -275,8 +276,9 @@ class IncidentLog:
             fields = asdict(case.incident())
             del fields["host"]
             fields["jobs"] = list(case.jobs)[case.logged_jobs :]
+            fields["evidence"] = [sign.failure for sign in case.signs[case.logged_signs :]]
             self._host.log(IncidentChanged(**fields, is_new=case.is_new))
-            case.logged_jobs, case.is_new = len(case.jobs), False
+            case.logged_jobs, case.logged_signs, case.is_new = len(case.jobs), len(case.signs), False
         self._unlogged.clear()
 
     @property

@@ -176,6 +176,7 @@ class IncidentChanged(Event, tag="incident"):
     until_s: float | None
     failures: Mapping[str, int]
     evidence: Sequence[Any]
+    """The failures that have been added as its evidence since its last event."""
     job_count: int
     jobs: Sequence[str]
     """The jobs that it has set back since its last event."""

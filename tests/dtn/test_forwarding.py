@@ -112,3 +112,31 @@ def test_a_control_bundle_waits_for_its_own_window_rather_than_take_one_that_is_
     links.opened(Contact("b", 610, 1200, 100))
     post.review()
     assert sent == ["b"]
+
+
+def test_the_control_bundles_that_miss_a_contact_share_one_search_for_each_destination() -> None:
+    searches = []
+
+    def route(source: str, goal: str, at_s: float, size_mb: float, avoid: Collection[str]) -> Route:
+        searches.append(goal)
+        return (hop("d" if "c" in avoid else "c", 900),)
+
+    host = SimpleNamespace(name="a", now=lambda: 100)
+    links = Links(host, small(), SimpleNamespace(route=route), Bookings(host, small(), 1))
+    post = Forwarder(host, links, "a", pytest.fail)
+    links.closed(Contact("b", 0, 600, 100), broken=True)
+    bundles = [ControlBundle("a", goal, 9000, b"", (hop("b"),)) for goal in (GROUND, "z") * 50]
+    post.review([*bundles, ControlBundle("a", "z", 9000, b"", (hop("b"),), avoid=("c",))])
+    assert searches == [GROUND, "z", "z"]
+    assert [control_bundle.route[0].to for control_bundle in post.waiting] == ["c"] * 100 + ["d"]
+
+
+@pytest.mark.parametrize(("stalls", "is_given_up"), [(0, True), (2, True), (3, False)])
+def test_a_node_that_keeps_running_late_waits_longer_for_a_contact(stalls: int, is_given_up: bool) -> None:
+    host = SimpleNamespace(name="a", now=lambda: NOW_S)
+    links = Links(host, small(), SimpleNamespace(), Bookings(host, small(), 1))
+    for _ in range(stalls):
+        links.patience.note_stall(NOW_S, 10)
+    assert links.is_gone(hop("b")) == is_given_up
+    host.now = lambda: 900
+    assert links.is_gone(hop("b", 900 - NOW_S))

@@ -89,7 +89,15 @@ def test_a_spare_goes_to_a_neighbour_that_was_silent_once_it_is_back(tmp_path: P
 
 @pytest.mark.parametrize(
     ("trouble", "wait_s"),
-    [("silence", 9000), ("detour", 9000), ("blame", 9000), ("silence", 900), ("detour", 900), (None, 9000)],
+    [
+        ("silence", 9000),
+        ("detour", 9000),
+        ("loss", 9000),
+        ("blame", 9000),
+        ("silence", 900),
+        ("detour", 900),
+        (None, 9000),
+    ],
 )
 def test_a_relay_leaves_a_spare_of_what_may_be_alone_for_long(
     tmp_path: Path, trouble: str | None, wait_s: float
@@ -105,11 +113,13 @@ def test_a_relay_leaves_a_spare_of_what_may_be_alone_for_long(
     stage.run(1)
     if trouble == "silence":
         relay.links.missed_s[FAR_ORIGIN] = stage.now_s
-    elif trouble == "blame":
-        command = Command("y", 2, (), (), {}, "cap", 9000, {FAR_ORIGIN: stage.now_s})
+    elif trouble in ("blame", "loss"):
+        blamed = {FAR_ORIGIN: stage.now_s}
+        command = Command("y", 2, (), (), {}, "cap", 9000, blamed, lost=blamed if trouble == "loss" else {})
         relay.read_control_bundle(encode(Execute(command)))
+        assert relay.custody.copies.doubts(FAR_ORIGIN, 90)
     stage.run(600)
-    is_in_doubt = trouble is not None and (trouble, wait_s) != ("detour", 900)
+    is_in_doubt = trouble not in (None, "blame") and (trouble, wait_s) != ("detour", 900)
     assert len(stage.holders("a", "cap")) == (2 if is_in_doubt else 1)
 
 

@@ -5,6 +5,7 @@ from collections.abc import Callable, Collection
 
 from overfly.contacts.routes import Router
 from overfly.dtn.bookings import Bookings
+from overfly.dtn.patience import Patience
 from overfly.model.events.fleet import LinkCancelled, LinkResumed
 from overfly.model.fleets.contact import Contact
 from overfly.model.fleets.fleet import Fleet
@@ -16,7 +17,10 @@ SUSPECT_S = 900
 """Detours avoid a peer for this long after a contact with it has failed."""
 
 NEVER_OPENED_S = 60
-"""A contact that is not up this long after its start counts as failed, even if the radio has not said so."""
+"""A contact that is not up this long after its start counts as failed, even if the radio has not said so.
+
+A node that runs late waits longer, as its radio does.
+"""
 
 _REMEMBER_S = 86_400
 
@@ -25,7 +29,7 @@ class Links:
     def __init__(self, host: Host, fleet: Fleet, router: Router, bookings: Bookings) -> None:
         self._host, self._fleet = host, fleet
         self._router = router
-        self.bookings = bookings
+        self.bookings, self.patience = bookings, Patience()
         self._last: dict[str, Contact] = {}
         self.up: dict[str, Contact] = {}
         self.hails: dict[str, Contact] = {}
@@ -115,7 +119,8 @@ class Links:
         last = self._last.get(hop.to)
         if last is not None and last.start_s >= hop.opens_s:
             return True
-        return self._host.now() > hop.opens_s + NEVER_OPENED_S
+        now_s = self._host.now()
+        return now_s > hop.opens_s + NEVER_OPENED_S + self.patience.extra_s(now_s)
 
     def has_failed(self, hop: Hop) -> bool:
         """Return whether the hop's contact, or a later one with the same peer, has failed."""

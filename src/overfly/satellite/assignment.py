@@ -21,6 +21,9 @@ class Assignment:
     commanded_s: float = -math.inf
     """When the latest command first arrived."""
     has_reported: bool = False
+    reminders: int = 0
+    """How often the job has been reported for being overdue under its latest command."""
+    _reminded_s: float = -math.inf
     command: Command | None = None
     begins_s: float = -math.inf
     """The first slot of any task or transfer in the command. Until then, the job is only waiting."""
@@ -77,10 +80,17 @@ class Assignment:
         )
 
     def follow(self, command: Command) -> None:
-        self.command = command
+        self.command, self.reminders = command, 0
         slots_s = [task.start_s for task in command.tasks] + [t.route[0].start_s for t in command.transfers]
         self.begins_s = min(slots_s, default=-math.inf)
         self._fail_again()
+
+    def take_turn_to_remind(self, now_s: float, gap_s: float) -> bool:
+        """Return whether to report the job as overdue now. From the third time on, each waits `gap_s` longer."""
+        is_due = self.reminders < 2 or now_s >= self._reminded_s + (self.reminders - 0.5) * gap_s
+        if is_due:
+            self.reminders, self._reminded_s = self.reminders + 1, now_s
+        return is_due
 
     def _fail_again(self) -> None:
         """Fail each new attempt at a step that has failed here, without running it. Its plan had no word of that."""

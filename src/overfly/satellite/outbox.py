@@ -37,7 +37,11 @@ class Outbox:
         self.damaged_s = -math.inf
         self.is_pressing = False
         """Whether anybody waits for the next message. If not, it may take a slower route with fewer relays."""
-        self._due_s = math.inf
+        self._due_s, self._rests_until_s = math.inf, -math.inf
+
+    def rest(self, for_s: float) -> None:
+        """Send nothing more for so long. A host that is too slow has much to tell, and no time to relay it."""
+        self._rests_until_s = self._clock.now() + for_s
 
     def report(self, job: str, within_s: float = TELEMETRY_DELAY_S) -> None:
         self.jobs[job] = None
@@ -53,7 +57,7 @@ class Outbox:
         self._send_within(within_s)
 
     def _send_within(self, within_s: float) -> None:
-        if (due_s := self._clock.now() + within_s) < self._due_s:
+        if (due_s := max(self._clock.now() + within_s, self._rests_until_s)) < self._due_s:
             self._due_s = due_s
             self._clock.at(due_s, partial(self._send_if_due, due_s))
 

@@ -163,6 +163,60 @@ async def test_a_peer_that_starts_late_is_reported_and_then_comes_up(bench: Benc
     assert b.transcript == [(45, "up"), (102, "down")]
 
 
+async def stall_thrice(bench: Bench) -> None:
+    """Make the radios' rounds run 6 to 21 s late, three times, within the first 100 s."""
+    for until_s in (30, 60, 90):
+        await bench.run_to(until_s - 21)
+        bench.clock.now_s = until_s
+    await bench.run_to(100)
+
+
+@on_bench((110, 600))
+async def test_a_host_that_runs_late_waits_longer_for_a_handshake_and_for_an_ack(bench: Bench) -> None:
+    a, b = await bench.pair()
+    await stall_thrice(bench)
+    for until_s in (180, 250):
+        bench.tap.flowing.clear()
+        await bench.run_to(until_s)
+        bench.tap.flowing.set()
+        await bench.run_to(until_s + 1)
+        a.radio.transmit(B, control_bundle())
+    await bench.run_to(610)
+    assert [what for _, what in (*a.transcript, *b.transcript)] == ["up", "down"] * 2
+    assert len(b.received) == 2
+
+
+@on_bench((10, 600))
+async def test_a_host_that_keeps_up_lets_a_slow_peer_finish_its_handshake_and_then_waits_for_its_acks(
+    bench: Bench,
+) -> None:
+    a, b = await bench.pair()
+    for until_s in (80, 150):
+        bench.tap.flowing.clear()
+        await bench.run_to(until_s)
+        bench.tap.flowing.set()
+        await bench.run_to(until_s + 1)
+        b.radio.transmit(A, control_bundle())
+    await bench.run_to(610)
+    assert b.transcript == [(25, "broken"), (80, "up"), (602, "down")] and len(a.received) == 2
+
+
+@on_bench((110, 180))
+async def test_a_host_that_runs_late_still_reports_a_contact_that_never_comes_up(bench: Bench) -> None:
+    b = await bench.node(B)
+    await stall_thrice(bench)
+    await bench.run_to(200)
+    assert b.transcript == [(160, "broken")]
+
+
+@on_bench((110, 600))
+async def test_a_host_that_runs_late_has_no_patience_with_a_peer_that_refuses_its_call(bench: Bench) -> None:
+    a = await bench.node(A)
+    await stall_thrice(bench)
+    await bench.run_to(200)
+    assert a.transcript == [(125, "broken")]
+
+
 @on_bench((10, 100))
 async def test_a_lost_session_stays_lost(bench: Bench) -> None:
     a, b = await bench.pair()

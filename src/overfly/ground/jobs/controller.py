@@ -51,6 +51,7 @@ from overfly.model.jobs.history import Cause
 from overfly.model.jobs.job import JobRecord
 from overfly.model.jobs.plan import Plan, PlanRequest
 from overfly.model.jobs.sources import SourcesChanged
+from overfly.model.messaging.messages import ON_TIME_S
 
 
 class State(Enum):
@@ -218,6 +219,8 @@ class JobController:
                     self._act_on(event, expected[events.News])
                 elif self.state is State.PLANNING:
                     self._free_surplus_if_held_up(self._queued_s)
+                    if isinstance(event, events.NodeChanged | events.Reported) and self._has_long_queued:
+                        self._tell_of_losses()
                     if self._asked and self._may_deliver and self._collection.delivery():
                         self._actions.append(act.WithdrawRequest())
         elif isinstance(event, events.TimerFired) and event.serial != self._timer:
@@ -508,12 +511,19 @@ class JobController:
             self._free_surplus()
             for node, order in strays:
                 self._commands.send(node, order)
-        for node, word in self._losses.notices(plan, self._copies.unneeded).items():
-            self._commands.send(node, word)
+        self._tell_of_losses()
         if save := self._entries.with_status(self.record, self.live):
             self._enter(State.SAVING_STATUS, save)
         else:
             self._wait()
+
+    @property
+    def _has_long_queued(self) -> bool:
+        return self._fleet_state.now_s > self._queued_s + ON_TIME_S
+
+    def _tell_of_losses(self) -> None:
+        for node, word in self._losses.notices(self.live.plan, self._copies.unneeded).items():
+            self._commands.send(node, word)
 
     def _free_surplus(self) -> None:
         for node, order in self._copies.release_orders(self.live.plan).items():

@@ -40,6 +40,7 @@ from overfly.ground.sequencer.booking.exchanges import Exchanges
 from overfly.ground.sequencer.booking.pass_schedule import PassSchedule
 from overfly.ground.sequencer.booking.planner_queue import PlannerQueue
 from overfly.ground.sequencer.booking.repairs import Repairs
+from overfly.ground.sequencer.booking.throttle import Throttle
 from overfly.ground.sequencer.confirmations import Confirmations
 from overfly.ground.sequencer.fence import OrderFence
 from overfly.ground.sequencer.fleet_versions.draining import Draining
@@ -139,11 +140,12 @@ class Sequencer:
         )
         self._overstays = Overstays(state, shards, committer.ledger, jobs.saved)
         self._exchanges = exchanges = Exchanges(host, state, planners, jobs)
-        self._repairs = Repairs(host, state, shards, committer, planners, jobs, exchanges)
+        throttle = Throttle(host, state)
+        self._repairs = Repairs(host, state, shards, committer, planners, jobs, exchanges, throttle)
         self.first_plans = plans = FirstPlans(host, state, committer, planners, jobs, exchanges)
         limits = AnalystLimits(host, state.fleet, jobs.usage, state.orbits.sky)
         self.queue = queue = AdmissionQueue(host, state, planners)
-        admissions = Admissions(host, state, shards, registry, writer, jobs, plans, limits, queue)
+        admissions = Admissions(host, state, shards, registry, writer, jobs, plans, limits, queue, throttle)
         self.submissions = submissions = Submissions(host, state, writer, admissions.decide)
         self._quotes = Quotes(host, state, writer, committer, jobs, plans, limits, queue)
         fence = OrderFence(state, writer)

@@ -3,6 +3,7 @@
 - A command, or a message to a station, goes on the shard's own stream to that station. If there is none, the sequencer
   passes the bytes on.
 - It first waits until the sequencer has logged all earlier events of its job. So the log explains whatever a node does.
+- Word of other holders joins that of the other jobs for the same satellite: see `bulletins.py`.
 - A fenced deed goes to the sequencer, which holds its bytes behind the fence.
 
 A deed that needs the sequencer is kept until that has confirmed it, so that the next one can be asked.
@@ -22,12 +23,13 @@ from overfly.ground.bugs import Bug, RemoteBug
 from overfly.ground.jobs import actions as act
 from overfly.ground.network import messages as msg
 from overfly.ground.network.open_streams import OpenStreams
+from overfly.ground.shard.bulletins import Bulletins
 from overfly.ground.stream import messages as said
 from overfly.ground.stream.link import Link
 from overfly.ground.uplink import CommandRouter, Uplinks
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
-from overfly.model.messaging.messages import Execute
+from overfly.model.messaging.messages import Bulletin, Execute, NoteSightings, SuspectCopies
 from overfly.model.ports import ShardHost
 
 _Sending = act.SendToSatellite | act.SendToStation
@@ -56,6 +58,7 @@ class Deeds:
         self._packed: list[said.Relay] = []
         self._uplinks = Uplinks(host, Signatory(host, lambda: self.mark, on_ground=True), router, self._pack)
         self.streams = OpenStreams[str, bytes](host, self._relay_again)
+        self._bulletins = Bulletins(host, self._send_bulletin)
         self._numbers = count()
         self._unconfirmed: dict[int, tuple[str, Deed]] = {}
         self._holds: dict[str, _Hold] = {}
@@ -90,13 +93,22 @@ class Deeds:
         return [(key, again) for key, deed in lost if key in kept and (again := self._renewed(deed))]
 
     def _send(self, number: int) -> None:
-        relay = self._as_relay(*self._unconfirmed[number])
+        key, deed = self._unconfirmed[number]
+        match deed:
+            case act.SendToSatellite(telecommand=SuspectCopies() | NoteSightings() as word) if deed.way.route:
+                del self._unconfirmed[number]
+                return self._bulletins.add(key, deed.satellite, word)
+        relay = self._as_relay(key, deed)
         if relay and relay.station not in self.streams:
             return self._ask(number, relay)
         del self._unconfirmed[number]
         if relay:
             self.streams.note(relay.station, relay.encoded)
             self._host.tell(relay.station, relay.encoded)
+
+    def _send_bulletin(self, key: str, satellite: str, bulletin: Bulletin) -> None:
+        if way := self._router.route(satellite):
+            self.do(key, act.SendToSatellite(satellite, bulletin, way))
 
     def _relay_again(self, station: str, lately: list[bytes]) -> None:
         for encoded in lately:

@@ -65,7 +65,7 @@ class Command(Extensible, frozen=True, array_like=True):
     blamed: dict[str, float]
     """The nodes whose failures caused the job's repairs, each with the time of the repair.
 
-    Copies that such a node took before that time may have been lost.
+    Such a node may only have been late. So no copy is deleted on its account, but none is made either.
     """
     is_repaired: bool = False
     """As in `Plan.is_repaired`."""
@@ -84,6 +84,8 @@ class Command(Extensible, frozen=True, array_like=True):
     """As in `Plan.delivery_s`."""
     preview: bool = False
     """As in `Job.preview`."""
+    lost: dict[str, float] = {}
+    """Those of the `blamed` nodes that are down or have restarted, as in `SuspectCopies.lost`."""
 
     @property
     def job_id(self) -> JobId:
@@ -180,6 +182,13 @@ class SuspectCopies(Message, frozen=True, tag=7):
     """The job of which they had data."""
 
 
+class Bulletin(Message, frozen=True, tag=11):
+    """All that ground control has to tell a satellite of other holders, for any number of jobs."""
+
+    losses: tuple[SuspectCopies, ...]
+    sightings: tuple[Sighting, ...]
+
+
 class CancelLinks(Message, frozen=True, tag=8):
     """An order not to point for some crosslinks."""
 
@@ -220,6 +229,7 @@ Telecommand = (
     | SendSpares
     | NoteSightings
     | SuspectCopies
+    | Bulletin
     | CancelLinks
     | Loan
     | GatherStrays

@@ -5,6 +5,8 @@
 
 - Only a link that is UP carries bundles. The window and the link faults are checked before every write and delivery.
 - A link that is slow to come up is reported broken, but keeps WAITING. One that was UP never comes back.
+- A host that runs late waits longer for its peer, unless the call is refused. That ends with the contact.
+  Any host waits longer for the acknowledgements of a peer whose handshake was slow.
 - The core hears of a CUT on a later turn of the event loop, because the cut may happen inside `transmit`.
 - In a pass the satellite calls. If it has had no word of the pass it only listens, and the station hails it.
 - The pacer, which limits sending to the link's rate, is told of any pause of the node before it is next used. Otherwise
@@ -23,6 +25,7 @@ from msgspec.structs import replace
 from overfly.aio.duties import start_duty
 from overfly.aio.large_blocks import note_block
 from overfly.dtn.pacing import Pacer
+from overfly.dtn.patience import patience_for
 from overfly.dtn.preview_pacing import PreviewPacer, counted_bytes, with_previews
 from overfly.dtn.wire.bundles import node_id, overhead_bytes
 from overfly.dtn.wire.errors import Unroutable, Untrusted, WireError
@@ -73,7 +76,7 @@ class Link:
         self._address = address
         self._connection: Connection | None = None
         self._dialling: asyncio.Task[None] | None = None
-        self._opened = self._broken = self._cancelled = self._is_hail = False
+        self._opened = self._broken = self._cancelled = self._is_hail = self._is_refused = False
         self._reported = role is Role.LISTENS
         rate_factor = radio.variation.rate_factor(radio.name, contact.peer, contact.start_s)
         self._pacer: Pacer | PreviewPacer = Pacer(
@@ -99,6 +102,7 @@ class Link:
         self._reassembly = Reassembly(bundle_bytes(radio.fleet.settings))
         self._silent_since_s = contact.start_s
         self._control_bytes = 0
+        self._called_s, self._patience_s = contact.start_s, 0.0
 
     @property
     def control_bytes(self) -> int:
@@ -143,14 +147,16 @@ class Link:
         )
         if self._address and wanted and timely and self.may_write():
             self._connection = self._radio.connection(self, to=self.contact.peer)
+            self._called_s = self._clock.now()
             self._dialling = start_duty(self._connect(self._connection, *self._address))
 
     def expects_call(self) -> bool:
         begun = self._clock.now() >= self.contact.start_s - self._timeouts.dial_ahead_s - SKEW_S
         return begun and self.role is not Role.CALLS and self.phase is Phase.WAITING and self.may_write()
 
-    def answer(self, connection: Connection) -> None:
+    def answer(self, connection: Connection, called_s: float) -> None:
         self._drop_connection()
+        self._called_s = called_s
         self._connection, connection.owner = connection, self
         connection.session.admit()
         connection.flush()
@@ -271,10 +277,12 @@ class Link:
             await asyncio.get_running_loop().create_connection(
                 lambda: connection, reached.pop(host, host), port
             )
-        except OSError:
+        except OSError as error:
+            self._is_refused = isinstance(error, ConnectionRefusedError)
             if connection is self._connection:
                 self._connection = None
         else:
+            self._is_refused = False
             if connection.caller != UNKNOWN_CALLER:
                 reached[host] = connection.caller
 
@@ -285,6 +293,8 @@ class Link:
                 self._drop_connection()
                 return
             self.phase, self._reported, self._frozen_before_s = Phase.UP, False, self._clock.frozen_s
+            if (took_s := self._clock.now() - self._called_s) > self._timeouts.up_within_s:
+                self._patience_s = patience_for(took_s)
             self._is_hail = self.role is Role.LISTENS or (self.role is Role.HAILS and session.active)
             tell(self._radio.core.link_up, self._as_told)
             while self._early:
@@ -407,11 +417,16 @@ class Link:
 
     def _time_left_s(self) -> float:
         """Return how much longer the peer may stay silent before the link is reported as broken."""
+        timeouts = self._timeouts
         if self.phase is Phase.UP and self._in_flight:
-            return self._timeouts.ack_within_s - self._timeouts.waited_s(self._silent_since_s)
-        if self.phase is Phase.WAITING and not self._reported:
-            return self._timeouts.up_within_s - self._timeouts.waited_s(self.contact.start_s)
-        return math.inf
+            left_s = timeouts.ack_within_s - timeouts.waited_s(self._silent_since_s)
+        elif self.phase is Phase.WAITING and not self._reported:
+            left_s = timeouts.up_within_s - timeouts.waited_s(self.contact.start_s)
+        else:
+            return math.inf
+        last_s = self.contact.end_s - timeouts.ack_within_s - self._clock.now()
+        patience_s = max(timeouts.patience_s, self._patience_s)
+        return left_s if self._is_refused else max(left_s, min(left_s + patience_s, last_s))
 
     def _time_out(self) -> None:
         """Report the link as broken if the peer is still silent past its timeout."""

@@ -19,6 +19,7 @@ from pathlib import Path
 from typing import Protocol
 from urllib.parse import unquote
 
+from overfly.dtn.patience import MOST_S
 from overfly.dtn.wire.bundles import Codec, node_id
 from overfly.dtn.wire.errors import Untrusted, WireError
 from overfly.dtn.wire.messages import Reason
@@ -253,9 +254,10 @@ class Radio:
         self._set_round(now_s + (timeouts.round_s if needs_round or self._callers else timeouts.quiet_s))
 
     def _drop_silent_callers(self) -> None:
+        """A caller on a slow host takes long over its handshake. If it were cut off, it could never say that it is."""
         timeouts = self._context.timeouts
         for connection, called_s in list(self._callers.items()):
-            if timeouts.waited_s(called_s) > timeouts.ack_within_s:
+            if timeouts.waited_s(called_s) > timeouts.ack_within_s + MOST_S:
                 connection.cut()
                 del self._callers[connection]
 
@@ -337,7 +339,7 @@ class Radio:
 
     def on_event(self, connection: Connection, event: Greeted | Received | Acknowledged) -> None:
         assert isinstance(event, Greeted)
-        del self._callers[connection]
+        called_s = self._callers.pop(connection)
         peer = unquote(event.node_id.removeprefix("dtn://").removesuffix("/"))
         is_new_station = peer not in self._fleet.index and self._world().is_station(peer)
         fleet = self._world() if is_new_station else self._fleet
@@ -350,7 +352,7 @@ class Radio:
         elif self._link_faults.is_cut(self._name, peer):
             connection.cut()
         elif links := [link for link in self._links if link.contact.peer == peer and link.expects_call()]:
-            links[-1].answer(connection)
+            links[-1].answer(connection, called_s)
         else:
             connection.hang_up(Reason.BUSY)
 

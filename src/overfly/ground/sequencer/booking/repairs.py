@@ -11,6 +11,7 @@ from overfly.ground.records.schema import refusal_for_size
 from overfly.ground.sequencer.booking.committer import Committer
 from overfly.ground.sequencer.booking.exchanges import Exchanges
 from overfly.ground.sequencer.booking.planner_queue import PlannerQueue
+from overfly.ground.sequencer.booking.throttle import Throttle
 from overfly.ground.sequencer.booking.triage import Priority
 from overfly.ground.sequencer.live_jobs import LiveJobs
 from overfly.ground.sequencer.sharding.shards import Shards
@@ -34,9 +35,10 @@ class Repairs:
         planners: PlannerQueue,
         jobs: LiveJobs,
         exchanges: Exchanges,
+        throttle: Throttle,
     ) -> None:
         self._clock, self._state, self._shards, self._committer = clock, state, shards, committer
-        self._planners, self._jobs, self._exchanges = planners, jobs, exchanges
+        self._planners, self._jobs, self._exchanges, self._throttle = planners, jobs, exchanges, throttle
         self._outcomes: dict[str, Future[Outcome]] = {}
         """The answer that each job waits for."""
         shards.serve(said.PlanRepair, self._answer)
@@ -49,7 +51,7 @@ class Repairs:
 
         async def search() -> None:
             try:
-                outcome.resolve(await self._plan(asked, is_awaited=lambda: not outcome.done))
+                outcome.resolve(await self._plan_in_turn(asked, is_awaited=lambda: not outcome.done))
             except Exception as error:
                 if outcome.done and not isinstance(error, Unavailable):
                     self._jobs.log_bug(asked.key, Bug.of(error))
@@ -63,6 +65,26 @@ class Repairs:
     def _withdraw(self, word: said.WithdrawRepair) -> None:
         if outcome := self._outcomes.pop(word.key, None):
             outcome.resolve(Outcome())
+
+    async def _plan_in_turn(self, asked: said.PlanRepair, is_awaited: Callable[[], bool]) -> Outcome:
+        """A job that gets no turn is answered as if the planners were too slow, and asks again."""
+        if asked.is_trial:
+            return await self._plan(asked, is_awaited)
+        job, owner, outcome = self._jobs.saved[asked.key], self._shards.of(asked.key), Outcome()
+        if asked.by_s < job.live.plan.delivery_s and self._throttle.is_limiting:
+            return outcome  # It only seeks a sooner plan.
+
+        def is_wanted() -> bool:
+            return owner.is_open and is_awaited()
+
+        is_urgent = job.live.job.priority == "urgent"
+        if await self._throttle.take_for_repair(asked.key, job.record.due_s, is_wanted, is_urgent=is_urgent):
+            try:
+                outcome = await self._plan(asked, is_awaited) if is_wanted() else outcome
+            finally:
+                if outcome.plan is None:
+                    self._throttle.give_back()
+        return outcome
 
     async def _plan(self, asked: said.PlanRepair, is_awaited: Callable[[], bool]) -> Outcome:
         owner, needs = self._shards.of(asked.key), self._jobs.sources.needs

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 from overfly.model.fleets import fleet
-from overfly.model.ports import PARTS, SPOOLS
+from overfly.model.ports import PARTS, PRODUCTS, SPOOLS
 from tests.simulation.stage import Stage, chain, job
 from tests.simulation.test_readiness import until_ready
 
@@ -61,3 +61,19 @@ def test_a_slow_host_sends_its_capture_late_and_does_not_take_it_again(
     (captured,) = stage.all("captured")
     assert stage.all("stored", node=captured["node"])[0]["t"] > captured["t"]
     assert stage.all("failure", kind="overrun", jobs=["a"])
+
+
+def test_a_stand_in_that_restarts_deletes_the_copy_that_it_had_not_finished(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, job("a", ("cap", "capture")))
+    stage.until("archived")
+    stage.run(5000)
+    first, second, stand_in = stage.world.machines[stage.leader()].core.membership.product_sites("a")[:3]
+    assert holders_of(stage, PARTS) == {first, second}
+    stage.strike("pause", first, for_s=600)
+    stage.until("stored", node=stand_in)
+    stage.strike("reboot", stand_in, for_s=1200)
+    stage.until("started", node=stand_in)
+    assert stand_in in holders_of(stage, PARTS) - holders_of(stage, PRODUCTS)
+    stage.run(6000)
+    assert holders_of(stage, PARTS) == {first, second}
+    stage.keeps_every_promise()

@@ -100,12 +100,20 @@ def entries_after(disk: Disk, key: str, most: int) -> dict[str, Delivery]:
     return {key: codec.decode(label, Delivery) for key, label in islice(disk.labels(PRODUCTS, key), most)}
 
 
+def parts_after(disk: Disk, name: str, most: int) -> dict[str, tuple[str, Delivery]]:
+    """Return the key and the product of some parts that have rows of their own, by the rows' names."""
+    return {name: _owner_of(name, label) for name, label in islice(disk.labels(PARTS, name), most)}
+
+
+def _owner_of(name: str, label: bytes) -> tuple[str, Delivery]:
+    return name.partition("/")[2], codec.decode(label[_CRC_BYTES:], _Owner).product
+
+
 def products_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> dict[str, Delivery]:
     """Return the product of each key of which a disk has the entry or any part. `labels` lists a bucket."""
     products = {key: codec.decode(label, Delivery) for key, label in labels(PRODUCTS)}
     for name, label in labels(PARTS):
-        if (key := name.partition("/")[2]) not in products:
-            products[key] = codec.decode(label[_CRC_BYTES:], _Owner).product
+        products.setdefault(*_owner_of(name, label))
     return products
 
 

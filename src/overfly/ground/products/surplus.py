@@ -14,7 +14,7 @@ from overfly.ground.network.calls import UNSURE, Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import ReplicateProduct
 from overfly.ground.products.checked import CheckedSegments
-from overfly.ground.products.parts import entries_after
+from overfly.ground.products.parts import entries_after, parts_after
 from overfly.ground.products.store import ProductStore
 from overfly.ground.records.registry import Registry
 from overfly.model import codec
@@ -52,12 +52,9 @@ class Surplus:
 
     async def work(self) -> None:
         """Run for ever. Nothing is deleted while sites come and go, since it would only be fetched again."""
-        host, after = self._host, ""
+        host = self._host
         await sleep(host, FROZEN_WALL_S * host.speed)
-        while found := entries_after(host.disk, after, _BATCH):
-            for after, delivery in found.items():
-                self._note(after, delivery)
-            await sleep(host, REST_WALL_S * host.speed)
+        await self._note_all()
         began_s = host.now()
         while True:
             sites = self._membership.live_product_sites()
@@ -68,6 +65,19 @@ class Surplus:
                     if sites == self._membership.live_product_sites():
                         await self._review(key)
                         await sleep(host, REST_WALL_S * host.speed)
+
+    async def _note_all(self) -> None:
+        """Note what the disk had at the start. An unfinished copy has parts, and no entry."""
+        host, key, name = self._host, "", ""
+        while entries := entries_after(host.disk, key, _BATCH):
+            for key, delivery in entries.items():
+                self._note(key, delivery)
+            await sleep(host, REST_WALL_S * host.speed)
+        while parts := parts_after(host.disk, name, _BATCH):
+            for key, delivery in parts.values():
+                self._note(key, delivery)
+            name = max(parts)
+            await sleep(host, REST_WALL_S * host.speed)
 
     def _note(self, key: str, delivery: Delivery) -> None:
         if not self._is_usual_site(key, delivery):

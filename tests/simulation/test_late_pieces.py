@@ -192,3 +192,15 @@ def test_a_station_that_has_only_a_slow_piece_of_a_product_hears_that_its_job_ha
         stage.run(600)
     assert not any(map(has_late_pieces, machines))
     assert stage.ask(stage.leader(), "product", "a").code == 200
+
+
+def test_a_slow_piece_that_has_gone_bad_is_not_confirmed_until_good_bytes_are_durable(tmp_path: Path) -> None:
+    stage, machine = with_slow_syncs(tmp_path)
+    [(piece, data)] = cut(X, b"1", 1, 10, {}, 9000)
+    machine.core.handle(Forward("punta-arenas", piece, data))
+    [(key, label)] = machine.disk.labels(LATE)
+    machine.disk.put(LATE, key, label, b"2")
+    for times_stored in (0, 1):
+        machine.core.handle(Forward("punta-arenas", piece, data))
+        assert len(stage.all("stored", job="x")) == times_stored
+    assert machine.core.store.read_whole(X) == data and not has_late_pieces(machine)

@@ -2,6 +2,7 @@
 
 A piece must be durable soon after its last byte, so a station whose every write is slower would take nothing. It leaves
 such a piece on its disk, and asks for it again. The bytes are then durable already as the last of them comes.
+If they have gone bad meanwhile, the new ones are written in their place.
 
 Until then the station does not hold the piece, and its sender keeps custody. So it lies in a bucket of its own, which a
 starting node empties. The store syncs the moves between the two.
@@ -10,6 +11,7 @@ starting node empties. The store syncs the moves between the two.
 from overfly.dtn.index import Held
 from overfly.dtn.rations import Rations
 from overfly.model import codec
+from overfly.model.errors import Unreadable
 from overfly.model.identity import JobId
 from overfly.model.jobs.plan import Output
 from overfly.model.messaging.bundles import Piece
@@ -46,6 +48,13 @@ class LatePieces:
         self._host.disk.move(PIECES, held.key, LATE, held.key, b"")
         self._pieces.setdefault(piece.output, {})[piece.index] = held
         self._keep_waiting(piece.output, piece.expires_s if is_from_orbit else 0)
+
+    def read(self, piece: Piece) -> bytes | None:
+        """Return the bytes of a waiting piece, unchecked, or None if the device gives an error."""
+        try:
+            return self._host.disk.get(LATE, self._pieces[piece.output][piece.index].key)
+        except Unreadable:
+            return None
 
     def hand_back(self, piece: Piece) -> Held:
         """Put a piece that has come again among those that a starting node holds."""

@@ -108,7 +108,7 @@ class Store(Index):
         self._unreadable: set[Held] = set()
         self._aside: dict[tuple[Output, int], Held] = {}
         self._rows = Rows(host.disk, may_pack=not on_ground)
-        self._is_settling = False
+        self._is_settling = self._is_scrubbing = False
         self.rations = Rations(host, self.jobs, on_ground=on_ground)
         self._late = LatePieces(host, self.rations)
         self.account = DiskAccount(host)
@@ -205,9 +205,11 @@ class Store(Index):
             # restart would find it too, however long that takes.
             if (came_s := host.now()) > max(closes_s, by_s):
                 return None
-            self._index(held := self._late.hand_back(piece))
-            held.seen(source, came_s)
-            return Write(held, source, work, by_s, closes_s, is_new=False, durable_s=came_s)
+            if (waited := self._late.read(piece)) is not None and is_intact(piece, waited):
+                self._index(held := self._late.hand_back(piece))
+                held.seen(source, came_s)
+                return Write(held, source, work, by_s, closes_s, is_new=False, durable_s=came_s)
+            self._late.discard(piece.output, piece.index)
         charge = self._charge_for(piece, sums.size_bytes, source, source_route)
         if not self.rations.allows(source, piece.output.job, charge):
             return None
@@ -433,13 +435,15 @@ class Store(Index):
         return None if None in parts else b"".join(filter(None, parts))
 
     def scrub(self) -> None:
-        """Read every piece, to find corruption while another holder still has a good copy."""
-        self._scrub(iter(self.everything()))
+        """Read every piece, to find corruption while another holder still has a good copy, unless that is under way."""
+        if not self._is_scrubbing:
+            self._scrub(iter(self.everything()))
 
     def _scrub(self, pieces: Iterator[Held]) -> None:
-        read_bytes, reader = 0, self.reader()
+        read_bytes, reader, self._is_scrubbing = 0, self.reader(), False
         for held in filter(self.holds, pieces):
             if (read_bytes := read_bytes + len(self.read(held, reader) or b"")) > _SCRUB_BYTES:
+                self._is_scrubbing = True
                 call_next_turn(self._host, lambda: self._scrub(pieces))
                 return
 

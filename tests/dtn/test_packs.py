@@ -1,7 +1,9 @@
 """The pieces of an output share rows, and each still has a fate of its own."""
 
+import os
 import random
 from collections import Counter
+from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
 
@@ -13,6 +15,7 @@ from overfly.backup.unclaimed import copies_in, parts_among
 from overfly.dtn.packs import PACK_BYTES, PACK_PIECES, pieces_in, size_mb_of
 from overfly.dtn.store import Store
 from overfly.model.ports import PIECES
+from overfly.runtime.node.database import DATABASE, WAL
 from overfly.runtime.node.disk import SqliteDisk, corrupt
 from overfly.simulation.disk import MemoryDisk
 from tests.dtn.samples import A, C
@@ -131,3 +134,29 @@ def test_a_store_has_just_what_was_synced_whatever_happens_to_some_pieces(
         assert contents(node.store) == {index: PARTS[index][1] for index in held}
         written = [it.piece.index for _, label in node.disk.labels(PIECES) for it in pieces_in(label)]
         assert sorted(written) == sorted(held)
+
+
+def test_a_scrub_does_not_begin_before_the_last_has_ended(monkeypatch: pytest.MonkeyPatch) -> None:
+    node, turns = maker(), list[Callable[[], None]]()
+    monkeypatch.setattr("overfly.dtn.store._SCRUB_BYTES", 0)
+    monkeypatch.setattr("overfly.dtn.store.call_next_turn", lambda _, turn: turns.append(turn))
+    for _ in range(2):
+        for _ in range(3):
+            node.store.scrub()
+        assert len(turns) == 1
+        while turns:
+            turns.pop()()
+
+
+def test_a_small_piece_outlasts_wrong_bytes_in_the_kernels_cache(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The reads are wrong until the caches of the database and its log have been dropped."""
+    with closing(SqliteDisk(tmp_path)) as disk:
+        node, get = maker(disk), disk.get
+        wrong = {(tmp_path / name).stat().st_ino for name in (DATABASE, WAL)}
+        monkeypatch.setattr(os, "posix_fadvise", lambda file, *_: wrong.discard(os.fstat(file).st_ino))
+        monkeypatch.setattr(disk, "get", lambda *place: get(*place)[:: -1 if wrong else 1])
+        assert node.store.read_whole(OUTPUT) == DATA and node.did() == []
+        lock = f":{(tmp_path / DATABASE).stat().st_ino} "
+        assert lock in Path("/proc/locks").read_text(), "SQLite has lost its lock on the database"

@@ -295,3 +295,16 @@ def test_a_surplus_copy_stays_if_word_of_the_others_has_waited_out_a_pause(
     stage.run(2000)
     assert not [it for it in stage.all("released", node=third) if it["t"] >= paused_s]
     stage.keeps_every_promise()
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_site_drops_the_orphans_of_a_salvage_only_once_it_lacks_no_product(
+    tmp_path: Path, is_lost: bool
+) -> None:
+    stage, (first, second, *_) = delivered(tmp_path)
+    stage.strike("dropout", *[first, second][: 1 + is_lost], for_s=10)
+    stage.until("started", node=first)
+    held_at_drops = list[bool]()
+    stage.world.machines[first].disk.drop_orphans = lambda: held_at_drops.append(first in holders(stage))
+    stage.run(SETTLING_S)
+    assert set(held_at_drops) == (set() if is_lost else {True})

@@ -150,7 +150,7 @@ class Reader:
         return self._row[held.extent]
 
     def get_again(self, held: Held) -> bytes:
-        """Do as `get`, but from the device as far as possible."""
+        """Do as `get`, but from the device."""
         self._key = ""
-        self._disk.uncache(PIECES, held.key)
+        self._disk.uncache(PIECES, held.key, at_any_cost=True)
         return self.get(held)

@@ -146,8 +146,14 @@ class Disk(Protocol):
     def get(self, bucket: str, key: str) -> bytes | None:
         """Return a blob's data, or None if there is no such blob. Raise `Unreadable` if the device gives an error."""
 
-    def uncache(self, bucket: str, key: str) -> None:
-        """Drop what is cached of a blob's data, as far as possible, since a cache would repeat a wrong read."""
+    def uncache(self, bucket: str, key: str, *, at_any_cost: bool = False) -> None:
+        """Drop what is cached of a blob's data, since a cache would repeat a wrong read.
+
+        A small blob shares its cache with all other small ones, so that is dropped only `at_any_cost`.
+        """
+
+    def drop_orphans(self) -> None:
+        """Delete the data whose keys a salvage has lost, since the node lacks nothing any more."""
 
     def label(self, bucket: str, key: str) -> bytes | None: ...
 

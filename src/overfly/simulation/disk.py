@@ -40,7 +40,10 @@ class MemoryDisk:
         blob = self._buckets[bucket].get(key)
         return blob[1] if blob else None
 
-    def uncache(self, bucket: str, key: str) -> None:
+    def uncache(self, bucket: str, key: str, *, at_any_cost: bool = False) -> None:
+        pass
+
+    def drop_orphans(self) -> None:
         pass
 
     def label(self, bucket: str, key: str) -> bytes | None:

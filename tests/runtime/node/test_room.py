@@ -1,6 +1,7 @@
 """A real disk's room, and how a full one starts."""
 
 import shutil
+import threading
 import time
 from contextlib import closing
 from pathlib import Path
@@ -12,12 +13,12 @@ from overfly.dtn.disk_account import DiskAccount
 from overfly.model.ports import PRODUCTS, Room
 from overfly.runtime.etcd import scratch
 from overfly.runtime.etcd.process import EtcdProcess
-from overfly.runtime.node.database import DATABASE, SET_ASIDE
+from overfly.runtime.node.database import BLOBS, DATABASE, SET_ASIDE
 from overfly.runtime.node.disk import SqliteDisk
 from overfly.runtime.node.room import RoomGauge, make_room_to_start
 from overfly.runtime.node.salvage import salvage
 
-GB = 10**9
+MB, GB = 10**6, 10**9
 
 
 def leave_free(monkeypatch: pytest.MonkeyPatch, free_bytes: int) -> None:
@@ -85,3 +86,48 @@ def test_a_disk_with_room_to_spare_has_room_for_a_salvage(
     salvage(tmp_path, "A sector is bad.")
     copied_bytes = (tmp_path / SET_ASIDE / DATABASE).stat().st_size
     assert spare_bytes <= 0 or copied_bytes <= usage.free
+
+
+def with_orphans(folder: Path, count: int) -> SqliteDisk:
+    """Return a disk that has lost its database, and with it the rows of `count` files of a megabyte."""
+    with closing(SqliteDisk(folder)) as disk:
+        for number in range(count):
+            disk.put(PRODUCTS, str(number), b"", bytes(MB))
+        disk.sync()
+    (folder / DATABASE).unlink()
+    return SqliteDisk(folder)
+
+
+def test_the_files_that_a_salvage_has_set_aside_give_way_only_as_their_room_is_needed(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    usage, others_bytes = shutil.disk_usage("/")._replace(total=100 * GB), 0
+
+    def orphans() -> int:
+        return len(list((tmp_path / SET_ASIDE / BLOBS).iterdir()))
+
+    monkeypatch.setattr(
+        shutil, "disk_usage", lambda _: usage._replace(free=2 * GB - others_bytes - orphans() * MB)
+    )
+    with closing(with_orphans(tmp_path, 10)) as disk:
+        gauge = RoomGauge(tmp_path, disk)
+        for others_bytes, left in ((0, 10), (495 * MB, 4), (900 * MB, 0)):
+            assert gauge.read().spare_bytes == pytest.approx(GB - others_bytes, abs=MB / 2)
+            assert orphans() == left
+
+
+@pytest.mark.parametrize("deleter", ["node", "operator"])
+def test_the_files_that_a_salvage_has_set_aside_count_as_room_only_while_they_exist(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, deleter: str
+) -> None:
+    leave_free(monkeypatch, 2 * GB)
+    with closing(with_orphans(tmp_path, 3)) as disk:
+        if deleter == "node":
+            before = set(threading.enumerate())
+            disk.drop_orphans()
+            for thread in set(threading.enumerate()) - before:
+                thread.join()
+        else:
+            shutil.rmtree(tmp_path / SET_ASIDE)
+        assert RoomGauge(tmp_path, disk).read().spare_bytes < GB
+        assert not (tmp_path / SET_ASIDE / BLOBS).exists()

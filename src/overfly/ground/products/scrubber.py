@@ -212,6 +212,7 @@ class Scrubber:
                 self._lacking or self.short_of_a_copy or self._crowded_out.waiting or self.incomplete_segments
             ):
                 self._checked.note(self._sites_up(), self._counted)
+                host.disk.drop_orphans()
 
     def _sites_up(self) -> list[str]:
         """Return the sites that decide this one's share. There are none while any site has given up a place."""

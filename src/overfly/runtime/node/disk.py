@@ -57,6 +57,7 @@ from overfly.runtime.node.database import (
     tables_of,
     verified_row,
 )
+from overfly.runtime.node.orphans import Orphans
 from overfly.runtime.node.salvage import room_mb, salvage
 from overfly.runtime.node.staged_file import WRITERS, StagedFile, has_ample_room
 from overfly.runtime.node.stored_inventory import StoredInventory
@@ -153,6 +154,9 @@ class SqliteDisk:
         """How the names of the files begin that are written from now on."""
         if named is not None:
             self._unlink([path.name for path in self._files.iterdir() if path.name not in named])
+        self.orphans = Orphans(folder)
+        self._cached: int | None = None
+        """The database's file, once its cache has been dropped. To close it would drop SQLite's locks on it."""
         self._inodes = self._inodes_now()
         self._to_scrub: Iterator[tuple[str, str]] = iter(())
         self._structure = _StructureCheck(folder, self._prefix if named is None else None)
@@ -207,14 +211,21 @@ class SqliteDisk:
         except OSError as error:
             raise Unreadable(error.strerror) from None
 
-    def uncache(self, bucket: str, key: str) -> None:
-        # The kernel's cache of the database stays: to open and close that file here would drop SQLite's locks on it.
+    def uncache(self, bucket: str, key: str, *, at_any_cost: bool = False) -> None:
         with self._guard:
             row = self._find(bucket, key)
             self._db.execute("PRAGMA shrink_memory")
         if row is not None and row.file is not None:
-            with suppress(OSError), (self._files / row.file).open("rb") as file:
-                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            _uncache(self._files / row.file)
+        elif row is not None and at_any_cost:
+            _uncache(self._folder / WAL)  # SQLite holds no lock on this file.
+            with suppress(OSError):
+                if self._cached is None:
+                    self._cached = os.open(self._folder / DATABASE, os.O_RDONLY)
+                os.posix_fadvise(self._cached, 0, 0, os.POSIX_FADV_DONTNEED)
+
+    def drop_orphans(self) -> None:
+        self.orphans.drop()
 
     def label(self, bucket: str, key: str) -> bytes | None:
         with self._guard:
@@ -291,6 +302,9 @@ class SqliteDisk:
         self._structure.close()
         self._db.close()
         os.close(self._counter)
+        if self._cached is not None:
+            os.close(self._cached)
+            self._cached = None
 
     def _store_large_inventory(self) -> None:
         whole = self._inventory
@@ -392,6 +406,11 @@ class SqliteDisk:
     def _unlink(self, files: list[str]) -> None:
         for file in files:
             _drop(self._files / file)
+
+
+def _uncache(path: Path) -> None:
+    with suppress(OSError), path.open("rb") as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def _drop(path: Path) -> None:

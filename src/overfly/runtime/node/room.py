@@ -6,6 +6,7 @@ import time
 from pathlib import Path
 
 import psutil
+from msgspec.structs import replace
 
 from overfly.model.ports import Room
 from overfly.model.timeouts import SILENT_WALL_S
@@ -16,6 +17,8 @@ from overfly.runtime.node.disk import SqliteDisk
 
 _RESERVE_SHARE, _RESERVE_BYTES = 0.05, 1e9
 """The reserve of a disk, which `dtn/disk_account.py` explains. The smaller of the two applies."""
+_CLEARED_BYTES = 500e6
+"""So much is kept clear of the files that a salvage has set aside, since a piece is written without asking them."""
 
 
 def spare_bytes(size_bytes: int, free_bytes: int, reusable_bytes: int) -> float:
@@ -40,6 +43,18 @@ class RoomGauge:
         return self._memory_bytes
 
     def read(self) -> Room:
+        """Measure the room. What the orphans of a salvage take counts as free, and is freed before it is needed."""
+        room, orphans = self._measure(), self._disk.orphans
+        if not (held_bytes := orphans.size_bytes):
+            return room
+        if room.spare_bytes < _CLEARED_BYTES:
+            orphans.give_way(_CLEARED_BYTES - room.spare_bytes)
+            room, held_bytes = self._measure(), orphans.size_bytes
+        return replace(
+            room, spare_bytes=room.spare_bytes + held_bytes, usable_bytes=room.usable_bytes + held_bytes
+        )
+
+    def _measure(self) -> Room:
         memory_bytes = self._free_memory_bytes()
         try:
             size_bytes, _, free_bytes = shutil.disk_usage(self._folder)

@@ -1,7 +1,8 @@
 """Replaces a damaged database with a new one that has every row that still matches its checksum.
 
-The old database is set aside, with any blob files that no row refers to any more. They replace whatever an earlier
-salvage set aside. Nothing is removed until the new database is durable, so an interrupted salvage is simply done again.
+The old database is set aside, with any blob files that no row refers to any more (`orphans.py`). They replace
+whatever an earlier salvage set aside. Nothing is removed until the new database is durable, so an interrupted salvage
+is simply done again.
 
 SQLite reports a device's read error as it does damage, but such an error may pass. So what fails is asked for
 again in many rounds. After each, the files are read page by page, and any error there interrupts the salvage.

@@ -54,8 +54,9 @@ def test_no_copy_is_given_up_until_the_last_site_reads_the_store(tmp_path: Path)
 def test_sites_that_all_start_on_a_store_within_moments_raise_no_alert(tmp_path: Path) -> None:
     until_archived(stage := Stage(tmp_path, chain()))
     stage.world.stores = dict.fromkeys(sites := stage.world.fleet.sites, NEW)
-    stage.strike("reboot", *sites[:-1], for_s=100)
-    stage.strike("reboot", sites[-1], for_s=900)
+    stage.strike("reboot", *(first := holders(stage)), for_s=100)
+    stage.run(900)
+    stage.strike("reboot", *(site for site in sites if site not in first), for_s=100)
     stage.run(3600)
     assert holders(stage) == [] and stage.all("store_failing") == []
 

@@ -101,3 +101,8 @@ def test_an_error_has_its_traceback_and_the_plug_ins_own_line(capfd: pytest.Capt
 def test_bad_input_is_named(words: str, said: str) -> None:
     result = overfly("op", "try", *words.split())
     assert result.exit_code == 2 and said in result.stderr
+
+
+def test_a_plug_in_that_needs_near_infrared_is_not_tried_on_green() -> None:
+    tried = overfly("op", "try", "ships", "sea.tif", "--bands", "red,green,blue,other")
+    assert tried.exit_code and "needs near infrared, and the scene has none" in tried.stderr

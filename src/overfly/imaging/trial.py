@@ -51,7 +51,7 @@ def sample_of(scene: Scene, most_pixels: int) -> Raster:
     west = wrap_lon(lon - wide / 2)
     area = Bounds(west, lat - tall / 2, west + wide, lat + tall / 2)
     ring = (west, area.south), (area.east, area.south), (area.east, area.north), (west, area.north)
-    shot = Shot("trial", lat, west + wide / 2, 0, 0, 0, (ring,))
+    shot = Shot("trial", lat, west + wide / 2, 0, 0, 0, (ring,), lacks_infrared=scene.lacks_infrared)
     raster = replace(scene.read(grid_over(area, round(scene.pixels * share**2))), area=area, shots=(shot,))
     if not raster.has_data.any():
         part = "" if share == 1 else " in its middle; raise --pixels, or cut out a part with `rio clip`"

@@ -126,10 +126,9 @@ class Imager:
     def stream(self, shot: Shot, size_mb: float, *, product: bool) -> StreamedCapture:
         """Return a capture as a stream that is rendered as it is read, for captures too large to hold in memory."""
         [shot] = self._photograph(shot, 0).shots  # Its cloud is judged from a thumbnail.
+        # A thumbnail could miss a narrow strip of a scene without near infrared.
         if self._earth.may_lack_infrared(grid_over(window_of(shot), 0), shot.time_s):
-            shot = replace(
-                shot, lacks_infrared=True
-            )  # A thumbnail could miss a narrow strip of such a scene.
+            shot = replace(shot, lacks_infrared=True)
         return stream_capture(self._earth, shot, self._pixels(size_mb), self._epoch, product=product)
 
     def preview(self, shot: Shot, size_mb: float) -> Picture:

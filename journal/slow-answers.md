@@ -12,6 +12,7 @@ Work stops once no try has waited for it for a while. An answer that has been he
 |---|---|---|
 | A dry run | The sender, the job without its key, and its place in a rehearsal | 2 s after the last try has ended, unless a worker has it already |
 | A review of new orbits | The change, and the version that it has left the fleet at | 20 s after the last try |
+| Giving up lost segments of the archive | The operator | 20 s after the last try, before anything is given up |
 
 ## Options
 
@@ -45,4 +46,3 @@ The figures from before are those of the runs that found the bugs, which had oth
 | Schedules | What a call has worked out serves the next. A call whose turn comes too late is now dropped. |
 | Cutting an area | The parts are kept in the records. |
 | A quote of an order, or a search for opportunities | The desk looks between two steps whether its client has left. |
-| Giving up lost segments of the archive | A try that outlasts its site's wait may still give them up, and the next then hears that there were none. This was only read, and is not mended. |

@@ -14,11 +14,13 @@ from overfly.cli.app import app
 from overfly.ground.network.membership import product_sites_in_order
 from overfly.ground.network.messages import Ended, StationReport
 from overfly.ground.products.parts import put_product
+from overfly.ground.records.archive import Archive
 from overfly.ground.records.archiver import Archiver
 from overfly.ground.records.loss import Remains, records_after_loss, remains_in
 from overfly.ground.records.schema import (
     JOB,
     LIVE,
+    Head,
     decode_record,
 )
 from overfly.model.calls.listing import Query
@@ -31,7 +33,8 @@ from overfly.model.messaging.messages import (
     EndJobs,
     Execute,
 )
-from overfly.model.ports import DAMAGE, PRODUCTS, Entry
+from overfly.model.ports import DAMAGE, PRODUCTS, Entry, sleep
+from overfly.model.timeouts import LEADER_WALL_S
 from overfly.reports.from_history import explain_history
 from overfly.reports.text import render
 from overfly.simulation.disk import MemoryDisk
@@ -230,6 +233,25 @@ def test_a_lost_archive_can_be_given_up_and_nothing_else_is(tmp_path: Path) -> N
     assert stage.ask(sites[0], "product", "a").body == product
     assert stage.until("archived")["segment"] > 1
     assert {change.job.key for change in at_desk(stage, sites[0], "changes", 0).changes} >= {"a"}
+
+
+def test_a_slow_search_for_lost_segments_answers_the_next_try(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def slowly(archive: Archive, head: Head) -> list[int]:
+        await sleep(leader, 1.5 * LEADER_WALL_S * leader.speed)
+        return await find_lost(archive, head)
+
+    stage, find_lost = Stage(tmp_path, chain(), shape="dense"), Archive.find_lost
+    until_archived(stage)
+    lose_the_archive(stage)
+    monkeypatch.setattr(Archive, "find_lost", slowly)
+    leader = stage.world.machines[stage.leader()]
+    first = leader.core.operators.give_up_archive(FIRST_OPERATOR)
+    stage.run(2 * LEADER_WALL_S * leader.speed)
+    monkeypatch.setattr(Archive, "find_lost", find_lost)
+    assert first.result().code == 503
+    assert give_up_archive(stage) and not give_up_archive(stage)
 
 
 def test_a_list_has_no_job_of_a_segment_that_was_given_up(tmp_path: Path) -> None:

@@ -10,6 +10,7 @@ from overfly.ground.bugs import Bug
 from overfly.ground.estimation.incidents import IncidentLog
 from overfly.ground.estimation.outages import read_outages
 from overfly.ground.network import messages as msg
+from overfly.ground.network.slow_answers import RequireWanted, SlowAnswers
 from overfly.ground.network.tickets import Decisions, Ticket
 from overfly.ground.records.archive import giving_up
 from overfly.ground.records.registry import Registry
@@ -80,7 +81,7 @@ from overfly.model.jobs.job import Answer, JobRecord
 from overfly.model.jobs.plan import Plan
 from overfly.model.messaging.real_sizes import job_bytes
 from overfly.model.ports import next_turn, sleep
-from overfly.model.timeouts import BEAT_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, LEADER_WALL_S, PATIENCE_WALL_S, SILENT_WALL_S
 from overfly.resources.flight import FlightMemory
 
 JOBS_PER_READ = 250
@@ -201,6 +202,7 @@ class Sequencer:
             self._forecasts,
         )
         self._acceptances = Decisions(term)
+        self._accepting = SlowAnswers(host, membership.first_tries, PATIENCE_WALL_S)
         self._budgeted = -math.inf, b""
 
     async def recover(self, previous_term: int) -> None:
@@ -341,7 +343,9 @@ class Sequencer:
             case msg.AskBudgets():
                 return Answer(200, body=self._budgets())
             case msg.GiveUpArchive():
-                return await self._give_up_archive(call.by, call.ticket)
+                until_s = self.state.now_s + self.state.wall(LEADER_WALL_S - SILENT_WALL_S)
+                give_up, answers = partial(self._give_up_archive, call.by, call.ticket), self._accepting
+                return await (answers.resume(call.by, until_s) or answers.begin(call.by, until_s, give_up))
             case _:
                 return await self._admin.answer(call)
 
@@ -359,13 +363,14 @@ class Sequencer:
             self._budgeted = state.now_s, encode(budgets)
         return self._budgeted[1]
 
-    async def _give_up_archive(self, by: str, ticket: Ticket | None) -> Answer:
+    async def _give_up_archive(self, by: str, ticket: Ticket | None, require_wanted: RequireWanted) -> Answer:
         """Accept the loss of the segments that no site has, if there are any. Nothing else is given up."""
         self._acceptances.check(ticket, HEAD)
         self._acceptances.note(HEAD)
         entry, now_s = await self._host.records.get(HEAD), self._host.now()
         lost = await self._registry.archive.find_lost(head_of(entry))
         if entry is not None and lost:
+            require_wanted()
             act = Act(now_s, by, "loss_accepted", detail=f"segments of the archive given up: {len(lost)}")
             await self.writer.enact_if(act, giving_up(head_of(entry), lost), entry)
             self._host.log(LossAccepted([], segments=len(lost)))

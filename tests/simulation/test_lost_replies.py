@@ -56,3 +56,14 @@ def test_a_census_outlasts_a_lost_answer_from_every_site(tmp_path: Path, lost: C
     stage.strike("dropout", *holders(stage), for_s=10)
     stage.run(3600)
     assert lost["count"] and stage.all("failure", kind="product_lost")
+
+
+def test_a_copy_is_remade_in_time_though_its_bytes_are_lost_fourteen_times(
+    tmp_path: Path, lost: Counter[str], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setitem(globals(), "LOST_COPIES", 14)
+    stage = delivered(tmp_path)
+    stage.strike("dropout", *holders(stage)[1:], for_s=10)
+    stage.run(3600)
+    assert lost["copy"] == 14 and len(holders(stage)) >= 2
+    stage.keeps_every_promise()

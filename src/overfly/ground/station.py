@@ -13,7 +13,7 @@ from overfly.dtn.index import Held
 from overfly.dtn.signatures import satellite_in
 from overfly.ground.network import messages as msg
 from overfly.ground.network.border import vetted
-from overfly.ground.network.calls import Calls
+from overfly.ground.network.calls import SENT, Calls
 from overfly.ground.network.clocks import DatedTry, shifted, tolerated_s
 from overfly.ground.network.membership import Membership, Places
 from overfly.ground.network.open_streams import REPORT_BYTES, OpenStreams
@@ -182,6 +182,8 @@ class StationCore(Agent):
                 self._lone.confirmed(message)
             case msg.Fetch(purpose="count"):
                 self.calls.reply(message, self.products.answer(message))
+            case msg.Fetch(purpose="copy") if self.calls.has_seen(message):
+                self.calls.reply(message, SENT)
             case msg.Fetch() | msg.FetchPieces() | msg.FetchLone() if self.calls.has_seen(message):
                 pass  # The bytes have been sent, and may still be on their way.
             case msg.FetchLone() if not self._lone.lets_fetch(message.output, message.caller):

@@ -31,6 +31,10 @@ TOKENS_CHANGED = Answer(421, reason="the tokens are not as they were presumed")
 """Its site reads the tokens and starts the request again. No client sees this."""
 QUEUED = Answer(202)
 """An answer that only says that the data is waiting for its time on the line."""
+SENT = Answer(208)
+"""The answer to a repeated request for a copy whose bytes have left. They may be lost, or be behind this answer."""
+MOST_SENDINGS = 5
+"""How often one call has its bytes sent. More would choke a network on which they are only slow to begin."""
 CAN_WAIT = Answer(425)
 """The answer to a site that asks for a copy ahead of others, if the product is safe without it."""
 FLOW_WALL_S = 3600
@@ -46,12 +50,15 @@ class _Watch:
 
     site: str
     request: Message
+    call_ids: list[str]
+    """Each sending of the bytes has an id of its own, and the reply to any ends the call. `request` has the last."""
     still_wall_s: float
     by_s: float
     since_s: float
     moved_s: float
     byte_count: int
     is_queued: bool = False
+    is_sent: bool = False
 
 
 class Calls:
@@ -77,11 +84,14 @@ class Calls:
         """
         return self._send(site, wall_s, kind, *args, **kwargs)[1]
 
+    def _new_id(self) -> str:
+        """The id includes the start time, so that a reply to a call from before a restart matches nothing."""
+        return f"{self._boot_s}/{next(self._serial)}"
+
     def _send(
         self, site: str, wall_s: float, kind: _Kind[P], *args: P.args, **kwargs: P.kwargs
     ) -> tuple[str, Future[Answer]]:
-        # The id includes the start time, so that a reply to a call from before a restart matches nothing.
-        host, call_id = self._host, f"{self._boot_s}/{next(self._serial)}"
+        host, call_id = self._host, self._new_id()
         answer: Future[Answer] = Future()
         self.pending[call_id] = site, answer
         host.at(host.now() + wall_s * host.speed, lambda: self.replied(Reply(call_id, UNSURE)))
@@ -115,18 +125,25 @@ class Calls:
         return answer
 
     def ask_for_data(
-        self, site: str, still_wall_s: float, by_s: float, kind: _Kind[P], *args: P.args, **kwargs: P.kwargs
+        self,
+        site: str,
+        still_wall_s: float,
+        by_s: float,
+        kind: _Kind[P],
+        *args: P.args,
+        **kwargs: P.kwargs,
     ) -> Future[Answer]:
         """Like `ask`, for a reply that may be long in coming. The request is repeated, so it must be safe to.
 
         The answer is `UNSURE` once for `still_wall_s` no bytes have come from `site` and it has not answered `QUEUED`.
-        If the data has had to queue, it is also `UNSURE` at `by_s`.
+        If the data has had to queue, it is also `UNSURE` at `by_s`. If `site` answers `SENT` and still no bytes come,
+        they are asked for anew.
         """
-        host, call_id = self._host, f"{self._boot_s}/{next(self._serial)}"
+        host, call_id = self._host, self._new_id()
         answer: Future[Answer] = Future()
         self.pending[call_id] = site, answer
         request, now_s = kind(host.name, call_id, *args, **kwargs), host.now()
-        watch = _Watch(site, request, still_wall_s, by_s, now_s, now_s, host.long_bytes_from(site))
+        watch = _Watch(site, request, [call_id], still_wall_s, by_s, now_s, now_s, host.long_bytes_from(site))
         self._watches[call_id] = watch
         self.tell(site, request)
         host.at(now_s + BEAT_WALL_S * host.speed, lambda: self._watch(call_id))
@@ -144,6 +161,11 @@ class Calls:
             watch.is_queued and now_s >= watch.by_s
         ):
             return self.replied(Reply(call_id, UNSURE))
+        if watch.is_sent and not is_flowing and len(watch.call_ids) < MOST_SENDINGS:
+            watch.call_ids.append(new_id := self._new_id())
+            watch.request = replace(watch.request, call_id=new_id)
+            self.pending[new_id], self._watches[new_id] = self.pending[call_id], watch
+        watch.is_sent = False
         if watch.is_queued or not is_flowing:
             self.tell(watch.site, watch.request)
         host.at(now_s + BEAT_WALL_S * host.speed, lambda: self._watch(call_id))
@@ -205,12 +227,18 @@ class Calls:
         return call_id in self.pending and self.pending[call_id][0] == station
 
     def replied(self, reply: Reply) -> None:
-        if reply.answer.code == QUEUED.code and (watch := self._watches.get(reply.call_id)):
+        watch = self._watches.get(reply.call_id)
+        if watch and reply.answer.code == QUEUED.code:
             watch.is_queued = True
             watch.since_s = watch.moved_s = self._host.now()
+        elif watch and reply.answer.code == SENT.code:
+            watch.is_sent |= reply.call_id == watch.call_ids[-1]
         elif reply.call_id in self.pending:
-            self._watches.pop(reply.call_id, None)
-            self.pending.pop(reply.call_id)[1].resolve(reply.answer)
+            _, answer = self.pending[reply.call_id]
+            for call_id in watch.call_ids if watch else [reply.call_id]:
+                self._watches.pop(call_id, None)
+                del self.pending[call_id]
+            answer.resolve(reply.answer)
 
     def has_seen(self, request: Request) -> bool:
         """Return whether `is_repeat` has lately been called for `request`."""

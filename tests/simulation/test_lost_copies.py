@@ -486,3 +486,15 @@ def test_a_repeated_message_brings_no_piece_over_the_line_again(tmp_path: Path, 
     stage.run(5)
     assert sent and stage.all("stored") == stored
     stage.keeps_every_promise()
+
+
+@pytest.mark.parametrize("down_s", [300, 3 * HOUR_S])
+def test_lost_products_have_two_copies_within_forty_minutes_though_the_lines_are_booked(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, down_s: float
+) -> None:
+    """The lost copies need 28 minutes of one line."""
+    stage, keys, (erased, *others) = with_booked_lines(tmp_path, monkeypatch)
+    stage.strike("dropout", erased, for_s=down_s)
+    stage.run(2400)
+    sites = [*others, erased] if down_s < 2400 else others
+    assert all(sum(key in products_at(stage, site) for site in sites) >= 2 for key in keys)

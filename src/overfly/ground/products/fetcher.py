@@ -6,7 +6,8 @@ One whose sender finds that it has a second holder after all is set aside: see `
 
 Copies get only the lines' idle time. If that gives them less than their share, the repair is *behind*, and new jobs
 may book only the rest of the lines' time until it has caught up. Its copies then come first in idle time, too, since
-the data of jobs that have lost their slots can fill that for hours. In the end they take slots: see `sender.py`.
+the data of jobs that have lost their slots can fill that for hours. Those that cannot wait take slots: see
+`sender.py`.
 """
 
 import math
@@ -29,8 +30,6 @@ from overfly.model.jobs.job import Answer, Delivery
 from overfly.model.ports import Host, call_next_turn, sleep
 from overfly.model.timeouts import CALL_WALL_S, PATIENCE_WALL_S
 
-OVERDUE_S = 1800
-"""A copy that is this far behind its share of the line may take slots."""
 COMING_MB = 32
 """The most real megabytes of copies that are on their way to one site, unless a single part is larger."""
 
@@ -58,15 +57,19 @@ class Fetcher:
     @property
     def is_behind(self) -> bool:
         """Whether the copies that this site needs have had less than their share of its line."""
-        patience_s = self._fleet.policy.stations.repair_patience_s
         is_fetching = self.has_limited_line and bool(self.queue.first.coming_mb or self.queue.last.coming_mb)
-        return is_fetching and self._host.now() > self._due_s + patience_s
+        return is_fetching and self._host.now() > self._behind_s
+
+    @property
+    def _behind_s(self) -> float:
+        """From when the repair is behind, unless the latest copy has come by then."""
+        return self._due_s + self._fleet.policy.stations.repair_patience_s
 
     def need(self, later_mb: float) -> Need | None:
         """Return what the copies that cannot wait will take from jobs, with `later_mb` not yet asked for."""
         if not (self.is_behind and self.queue.first):
             return None
-        return Need(self._due_s + OVERDUE_S, self._share_s(self.queue.first.size_mb + later_mb))
+        return Need(self._behind_s, self._share_s(self.queue.first.size_mb + later_mb))
 
     def let_none_wait(self) -> None:
         """Forget which products have two other holders, since a site has come or gone."""
@@ -190,7 +193,7 @@ class Fetcher:
         host, fleet, still_wall_s = self._host, self._fleet, self._still_wall_s(delivery)
         wait_s = fleet.policy.stations.download_wait_s if purpose == "client" else math.inf
         by_s = host.now() + wait_s + fleet.line_s(delivery.part_mb) + still_wall_s * host.speed
-        due_s = self._due_s if purpose == "copy" and fleet.line_s(delivery.part_mb) else None
+        due_s = self._behind_s if purpose == "copy" and fleet.line_s(delivery.part_mb) else None
         for site in sorted(self._other_sites(key, delivery), key=lambda site: site != first):
             asked_s = host.now()
             answer = await self._calls.ask_for_data(

@@ -3,7 +3,7 @@
 A product, or a part of one, keeps its place in the line's queue, and the time that it has had, for as long as its site
 goes on asking. Each request is answered `QUEUED` meanwhile, so that site goes on waiting.
 
-A copy for a site whose repair is behind comes first in idle time. One that is `OVERDUE_S` late is *pressing*, for
+A copy for a site whose repair is behind comes first in idle time. One that is overdue itself is *pressing*, for
 as long as no other site that is up has the product. It then takes slots: see `network/line.py`. If another has
 it, the site is told that this copy can wait, so that it asks for those that cannot.
 """
@@ -17,7 +17,6 @@ from overfly.ground.network.line import Backhaul
 from overfly.ground.network.line_queue import Crossing
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Fetch, LostCopy, Purpose
-from overfly.ground.products.fetcher import OVERDUE_S
 from overfly.ground.products.store import ProductStore
 from overfly.model.future import spawn
 from overfly.model.ports import Host
@@ -76,7 +75,7 @@ class ProductSender:
 
     async def _rank(self, wanted: _Wanted, request: Fetch, *, is_new: bool) -> None:
         """Find out how urgent a copy is: as it begins, and then for as long as it is held up."""
-        is_overdue = request.due_s is not None and self._host.now() > request.due_s + OVERDUE_S
+        is_overdue = request.due_s is not None and self._host.now() > request.due_s
         is_held_up = is_overdue or request.caller in self._membership.behind_with_repairs()
         if not (is_held_up or (is_new and request.part == 0 and not request.can_wait)):
             return

@@ -15,7 +15,7 @@ from overfly.model.ports import PARTS, PIECES, PRODUCTS, Room, sleep
 from overfly.simulation.machine import Machine
 from overfly.workloads.faults import Kind
 from tests.simulation.stage import Stage, chain
-from tests.simulation.test_archive import until_archived
+from tests.simulation.test_archive import at_desk, until_archived
 from tests.simulation.test_capture_terms import asking
 from tests.simulation.test_ground_processing import merging_on_the_ground, two_tiles
 from tests.simulation.test_removals import holders, remove, result
@@ -308,3 +308,47 @@ def test_a_site_drops_the_orphans_of_a_salvage_only_once_it_lacks_no_product(
     stage.world.machines[first].disk.drop_orphans = lambda: held_at_drops.append(first in holders(stage))
     stage.run(SETTLING_S)
     assert set(held_at_drops) == (set() if is_lost else {True})
+
+
+def with_room_for_one_more_product(
+    folder: Path, disks: Disks, monkeypatch: pytest.MonkeyPatch
+) -> tuple[Stage, list[str]]:
+    """Return a stage on which job `b` is open, and two sites without `a` have room for a product and a half."""
+    monkeypatch.setitem(globals(), "RESERVE_BYTES", 1000)
+    stage, sites = delivered(folder)
+    _, holder, stand_in, roomy, last = sites
+    size_bytes = used_bytes(stage.world.machines[holder])
+    # The estimate is close, as if the product were large.
+    monkeypatch.setattr("overfly.model.messaging.real_sizes._HEADER_BYTES", size_bytes)
+    disks.leave(stage, 0, holder, last)
+    disks.leave(stage, 1.5 * size_bytes, stand_in, roomy)
+    stage.run(100)
+    assert stage.ask(stage.leader(), "submit", "b", chain("b", not_before_s=2000)).code == 201
+    return stage, sites
+
+
+@pytest.mark.parametrize("is_triggered", [True, False])
+def test_repairs_leave_the_room_that_an_admitted_job_needs(
+    tmp_path: Path, disks: Disks, monkeypatch: pytest.MonkeyPatch, is_triggered: bool
+) -> None:
+    stage, (lost, _, stand_in, *_) = with_room_for_one_more_product(tmp_path, disks, monkeypatch)
+    if is_triggered:
+        stage.strike("dropout", lost)
+    else:
+        disks.leave(stage, 0, lost)
+    stage.run(stage.record("b").due_s - stage.now_s)
+    assert stage.all("delivered", job="b")
+    assert is_ready(stage, stand_in) != is_triggered
+
+
+def test_a_copy_that_was_held_back_gets_the_room_before_any_new_job(
+    tmp_path: Path, disks: Disks, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage, (lost, holder, stand_in, *_) = with_room_for_one_more_product(tmp_path, disks, monkeypatch)
+    stage.strike("dropout", lost)
+    stage.run(1000)
+    assert set(holders(stage)) - {lost} == {holder}
+    assert at_desk(stage, stage.leader(), "cancel", "b").record.ended
+    assert stage.ask(stage.leader(), "submit", "c", chain("c", not_before_s=4000)).limit == "disk"
+    stage.run(1500)
+    assert set(holders(stage)) - {lost} == {holder, stand_in}

@@ -6,28 +6,41 @@ were only estimated. The other half is left to the job records, the archive and 
 
 The disk is measured at each question, because others write to it too. A copy is of use only when it is whole, so its
 room is *booked* before its first part is fetched.
+
+Room goes to whoever has asked first. A copy takes none that admission has *promised* to open jobs. If it is *held back*
+only for that, new jobs must leave room for it, or a steady flow of them would keep it out for good.
 """
 
 import math
 from dataclasses import dataclass, field
 
 from overfly.model.ports import Host
-from overfly.model.timeouts import HUNG_WALL_S
+from overfly.model.timeouts import FROZEN_WALL_S, HUNG_WALL_S
 
 
 @dataclass(eq=False)
 class DiskAccount:
     _host: Host
+    promised_bytes: float = 0
+    """How much of this disk the open jobs may yet need, as the leader has last said."""
     _booked: dict[str, float] = field(default_factory=dict)
     """The bytes that each copy has yet to write, by job key."""
     _refused_bytes: int = 0
     _refused_s: float = -math.inf
+    _held_back_bytes: float = 0
+    _held_back_s: float = -math.inf
 
     @property
     def spare_bytes(self) -> float:
         """The room for new jobs and for copies."""
         spare_bytes = self._host.room().spare_bytes - sum(self._booked.values())
         return min(spare_bytes, 0) if self.is_refusing else spare_bytes
+
+    @property
+    def held_back_bytes(self) -> float:
+        """The size of a copy that has lately been held back, and that will be tried again."""
+        is_recent = self._host.now() < self._held_back_s + FROZEN_WALL_S * self._host.speed
+        return self._held_back_bytes if is_recent else 0
 
     @property
     def is_refusing(self) -> bool:
@@ -44,18 +57,24 @@ class DiskAccount:
 
     def book(self, key: str, size_bytes: float) -> bool:
         """Set room aside for a copy. Return False if there is none."""
-        if fits := size_bytes <= self.spare_bytes:
+        spare_bytes = self.spare_bytes
+        if fits := size_bytes <= spare_bytes - self.promised_bytes:
             self._booked[key] = size_bytes
+        elif size_bytes <= spare_bytes:
+            self._held_back_bytes, self._held_back_s = size_bytes, self._host.now()
         return fits
 
     def has_booked(self, key: str) -> bool:
         return key in self._booked
 
     def spend(self, key: str, size_bytes: int) -> bool:
-        """Return whether a part of a copy may be written at once. Jobs under way may have taken its booked room."""
+        """Return whether a part of a copy may be written at once. Jobs under way may have taken its booked room.
+
+        A small product's size was only estimated, so it may need more than it has booked.
+        """
         booked_bytes = self._booked.get(key, 0)
         self._booked[key] = max(booked_bytes - size_bytes, 0)
-        return self.spare_bytes >= size_bytes
+        return self.spare_bytes >= size_bytes + (self.promised_bytes if size_bytes > booked_bytes else 0)
 
     def release(self, key: str) -> None:
         self._booked.pop(key, None)

@@ -298,6 +298,8 @@ class SiteCore(StationCore):
     def _hear_heartbeat(self, beat: msg.Heartbeat) -> None:
         if beat.station in self.fleet.sites:
             self._election.hear(beat)
+            if beat is self.membership.lead:
+                self.store.account.promised_bytes = beat.promised_bytes.get(self.host.name, 0)
             if beat is self.membership.lead and beat.station != self.host.name:
                 self._follower.hear(beat.jobs)
             if self._tenancy:
@@ -318,6 +320,7 @@ class SiteCore(StationCore):
             reach=self.membership.reach,
             is_placing=self.scrubber.is_placing,
             need=self.scrubber.need(),
+            held_back_bytes=self.store.account.held_back_bytes,
             lacks_records=self._archiver.lacks_records,
             tenure=self._tenancy.tenure if self._tenancy else "",
         )
@@ -333,6 +336,7 @@ class SiteCore(StationCore):
             is_behind=self.leader.state.is_overloaded,
             renews=self._election.renewed_term,
             full_disks=self.leader.sequencer.first_plans.room.full_disks(),
+            promised_bytes=self.leader.sequencer.first_plans.room.promised_bytes(),
             is_paused=self.leader.sequencer.first_plans.pause is not None,
             undecided_s=self.leader.sequencer.submissions.undecided_s,
             seats=tuple(owner.seat for owner in self.leader.sequencer.shards),

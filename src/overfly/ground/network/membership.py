@@ -426,6 +426,14 @@ class Membership:
             spare.pop(station, None)
         return spare
 
+    def spare_for_jobs_bytes(self) -> dict[str, float]:
+        """As `spare_bytes`, less the room that a site's copies are waiting for."""
+        spare = self.spare_bytes()
+        for site, beat in self._site_beats.items():
+            if site in spare:
+                spare[site] -= beat.held_back_bytes
+        return spare
+
     def are_placing(self) -> bool:
         """Return whether any site may be about to ask others to keep products for which it has no room."""
         return any(beat.is_placing and self.hears(site) for site, beat in self._site_beats.items())

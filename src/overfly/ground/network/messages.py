@@ -141,6 +141,10 @@ class Heartbeat(codec.Message, frozen=True):
     """The sender's right to delete from the object store, if it has one: see `products/tenancy.py`."""
     need: Need | None = None
     """What the products that the sender must fetch will take from jobs, while its repair is behind."""
+    promised_bytes: dict[str, float] = {}
+    """How much of each control site's disk the leader's open jobs may need, if any. No copy takes that room."""
+    held_back_bytes: float = 0
+    """The size of a copy that waits for such room on the sender's disk. No new job takes that room."""
 
 
 class Versions(codec.Message, frozen=True):
@@ -464,7 +468,7 @@ class Fetch(Request, frozen=True):
     part: int = 0
     purpose: Purpose = "client"
     due_s: float | None = None
-    """For a copy: when it would have come if the caller's repair had had its share of the line."""
+    """For a copy: from when it is overdue, since the caller's repair has had less than its share of the line."""
     can_wait: bool = False
     """For a copy: whether the caller knows that the product is safe without it."""
 

@@ -1,7 +1,7 @@
 """Keeps new jobs off the stations whose disks have no room for them, and refuses them once too few sites have any.
 
 Each station's heartbeat tells what its own account has to spare: see `dtn/disk_account.py`. The open jobs are set
-against that, and so are those that are being planned.
+against that, and so are those that are being planned. The leader's heartbeat tells the sites what those may need.
 """
 
 from collections.abc import Iterator, Mapping
@@ -56,7 +56,7 @@ class DiskRoom:
     def to_avoid(self, job: Job) -> frozenset[str]:
         """Return the stations that the job's first plan must not use."""
         more_bytes = 0 if job.key in self._held else self._need_of(job).station_bytes
-        return self._without_room(self._membership.spare_bytes(), more_bytes)
+        return self._without_room(self._membership.spare_for_jobs_bytes(), more_bytes)
 
     def _without_room(self, spare: Mapping[str, float], more_bytes: int) -> frozenset[str]:
         """Return the stations that have no room for the jobs that are being planned, and for `more_bytes` besides."""
@@ -67,15 +67,28 @@ class DiskRoom:
         """Return the sites for which a job like the latest would be refused, unless only because that was huge."""
         return self._stopping(_Need(*(min(size, _HUGE_BYTES) for size in self._latest)))
 
+    def promised_bytes(self) -> dict[str, float]:
+        """Return how much of each site's disk the jobs that are open or being planned may need, if any."""
+        coming_bytes, planned = self._coming_bytes, self._usage.station_bytes
+        promised = {
+            site: max(coming_bytes, planned.get(site, 0) + self._planning.station_bytes)
+            for site in self._fleet.sites
+        }
+        return {site: size_bytes for site, size_bytes in promised.items() if size_bytes}
+
+    @property
+    def _coming_bytes(self) -> float:
+        return self._usage.product_bytes + self._planning.product_bytes
+
     def _stopping(self, need: _Need) -> tuple[str, ...]:
         """Return the sites that have no room for a job, if the others are too few to keep its product.
 
         Any one site may have to keep all the products that are coming, since the others may be down by then.
         """
-        every = self._membership.spare_bytes()
+        every = self._membership.spare_for_jobs_bytes()
         spare = {site: every[site] for site in self._fleet.sites if site in every}
         avoided = self._without_room(spare, need.station_bytes)
-        coming_bytes = self._usage.product_bytes + self._planning.product_bytes + need.product_bytes
+        coming_bytes = self._coming_bytes + need.product_bytes
         full = tuple(site for site in spare if site in avoided or spare[site] <= coming_bytes)
         return full if len(spare) - len(full) < self._membership.copies else ()
 

@@ -144,6 +144,9 @@ class World:
         for _ in range(count):
             await asyncio.sleep(0)
 
+    async def follow_fleet(self) -> None:
+        """A test sets `fleet` itself."""
+
     async def now(self) -> datetime:
         return await self.call(lambda: self.fleet.date_of(self.now_s))
 

@@ -56,7 +56,7 @@ async def serve(desk: Desk, listener: socket.socket, index_folder: Path) -> None
     """Answer the requests that are relayed to `listener`, keep the catalogue, and take turns as the clerk, for ever."""
     while not hasattr(desk.ground, "fleet"):
         with suppress(Unavailable):
-            await desk.ground.connect()
+            await desk.ground.follow_fleet()
         await asyncio.sleep(BEAT_WALL_S)
     keeper = CatalogueKeeper(desk, index_folder, traceback.print_exception)
     clerk = Clerk(desk, post, traceback.print_exception)

@@ -62,14 +62,14 @@ def parts_before(
 
     They have the same baseline, and those that may yet get a product count too. The latest period is first.
     """
-    box, found = order.parts[number].bbox, list[list[tuple[Order, Part]]]()
+    boxes, found = [it.bbox for it in order.parts], list[list[tuple[Order, Part]]]()
     periods = (it for it in orders if _chain(it) == _chain(order) and it.key != order.key)
     for period in _latest_first(it for it in periods if it.created < time):
-        is_same = period.series == order.series
+        is_same = period.series == order.series and [it.bbox for it in period.parts] == boxes
         near = (
             period.parts[number : number + 1]
             if is_same
-            else (it for it in period.parts if _is_near(it.bbox, box))
+            else (it for it in period.parts if _is_near(it.bbox, boxes[number]))
         )
         if parts := [(period, it) for it in near if it.status == "delivered" or not it.ended]:
             found.append(parts)

@@ -15,6 +15,7 @@ from overfly.desk.crowding import has_own_captures
 from overfly.desk.desk import Desk
 from overfly.desk.desk_pool import DeskPool
 from overfly.desk.rounds import Round
+from overfly.desk.sizing import fitted
 from overfly.model.calls.principal import Principal
 from overfly.model.errors import Unavailable
 from overfly.model.jobs.job import ErrorBody, Job, JobRecord
@@ -74,8 +75,9 @@ class Submitter:
 
     async def submit(self, order: Order) -> None:
         """Play one round of tries at the waiting parts."""
-        cuts, notes, must_rest = await self._books.area(order), _Notes(self._desk, order.key), False
-        if cuts and (joined := order.joined):
+        order, cuts = await fitted(self._desk, order.key)
+        notes, must_rest = _Notes(self._desk, order.key), False
+        if joined := order.joined:
             cuts.append(Cut(tuple(tile for cut in cuts for tile in cut.tiles), joined.bbox, joined.area_km2))
         tries = Round(cuts)
 

@@ -170,8 +170,10 @@ class Sources:
                 wrong = "is the key of no job of yours; submit that job first"
             elif record.ended and record.delivery is None:
                 wrong = f"has no product, since it has ended as {record.status}"
-            elif record.removed or horizon.has_passed(record):
+            elif horizon.has_removed(record):
                 wrong = "has had its product deleted, or that has expired; order it again under a new key"
+            elif horizon.has_passed(record):
+                wrong = "would have expired but for an earlier reader, and takes no other; order it again"
             else:
                 continue
             return Refusal(BadInput(f"step {step.id!r}: {step.job!r} {wrong}"))

@@ -22,3 +22,6 @@ An order that would share takes up to three dry runs.
 ## The wrong guess
 
 The first new cell was at first held against the whole bound. In the first scenario it passed by 54 seconds, the merging job missed by 71, and four cells were booked and cancelled. The cell must now leave half of the time for merging.
+
+One cell is still a poor stand-in for many. On real processes, the 15 cells of a part of nine tiles were planned to arrive up to 24 minutes apart, so the part missed its bound and all 15 were cancelled.
+A dry run of all 15 as one job was tried in its place. It passed too, so it was dropped. A rehearsal of the cells, one beside the other, would be exact, at one dry run for each.

@@ -140,6 +140,21 @@ def test_a_spared_product_stays_while_the_policy_of_the_day_keeps_it(tmp_path: P
     stage.keeps_every_promise()
 
 
+def test_a_delivered_product_is_read_while_every_satellite_is_down(tmp_path: Path) -> None:
+    stage = Reading(tmp_path)
+    stage.until("delivered", job="east")
+    stage.run(600)
+    stage.strike("reboot", *(it.name for it in stage.world.fleet.satellites), for_s=20_000)
+    for key in "abcd":
+        stage.run(1500)
+        assert (
+            stage.ask(stage.leader(), "submit", key, reader("west", key=key, op="orthorectify")).code == 201
+        )
+    stage.run(1500)
+    assert {stage.record(key).status for key in "abcd"} == {"delivered"}
+    assert not stage.all("replanned")
+
+
 def test_a_refused_reader_holds_nothing_and_is_told_a_deadline_that_fits(tmp_path: Path) -> None:
     stage = Reading(tmp_path)
     stage.until("booked", job="east")

@@ -142,7 +142,6 @@ class ComputingStation(StationCore, Worker):
     def _end(self, job: JobId) -> None:
         """Stop a job that has expired. Its pieces stay until the leader says that it has ended, so ask that."""
         self._stop(job)
-        self._ended.forget(job)
         if job.key in self.store.jobs:
             self._outbox.report(job.key)
 

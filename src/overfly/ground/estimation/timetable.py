@@ -92,7 +92,12 @@ class Timetable:
         leaving = outlook.leaving
         if silent := self._holders.silent():
             leaving = (leaving or {}) | silent
-        self.detector = state.detector.supposing(leaving) if leaving else state.detector
+        detector = state.detector
+        if not any(task.target for task in plan.tasks):  # As in `FleetState.to_avoid_for`.
+            detector = detector.excusing(
+                set(filter(state.fleet.is_station, detector.down)) - self._unreachable
+            )
+        self.detector = detector.supposing(leaving) if leaving else detector
         if outlook.needs_proof:
             reached = (one.name for one in state.fleet.stations if one.name not in self._unreachable)
             self.detector = self.detector.beyond_doubt(reached)

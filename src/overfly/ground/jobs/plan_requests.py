@@ -62,7 +62,7 @@ class PlanRequests:
             progress = replace(progress, trail=())
         avoid = (
             (
-                self._state.to_avoid()
+                self._state.to_avoid_for(live.job)
                 | self._state.slow_to_avoid()
                 | self.precautions.crowded_out()
                 | self._full_disks()

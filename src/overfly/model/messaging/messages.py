@@ -37,14 +37,6 @@ It waits less if it has not heard from ground control either, which would have t
 """
 
 
-def expires_s(due_s: float, delivery_s: float, grace_s: float) -> float:
-    """Return when the data of a job expires, whose plan delivers at `delivery_s`.
-
-    A job that others read may go on past its `grace_s`. Its data then outlasts its plan by as much as any job's does.
-    """
-    return max(due_s, delivery_s - grace_s) + EXPIRY_S
-
-
 class CloudLimit(Extensible, frozen=True, array_like=True):
     """What a cloud mask does with a capture that has more cloud than `most_percent`: it yields no output for it."""
 

@@ -12,7 +12,7 @@ from overfly.contacts.routes import Reach
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.jobs.artifact import Holders
 from overfly.model.jobs.plan import PlanRequest
-from overfly.model.messaging.messages import expires_s
+from overfly.model.messaging.messages import EXPIRY_S
 from overfly.planning.problem.backlog import Backlog
 from overfly.planning.problem.horizon import horizon_s
 from overfly.planning.problem.job_graph import JobGraph
@@ -91,8 +91,8 @@ class Problem:
             np.int64
         )
         """For each node, the earliest time at which it can act on a command from this plan."""
-        own_due_s = request.start_s + request.job.deadline_s
-        self.hold_until_s = math.ceil(expires_s(own_due_s, request.due_s, self.policy.repair.grace_s))
+        due_s = max(request.start_s + request.job.deadline_s, request.due_s - self.policy.repair.grace_s)
+        self.hold_until_s = math.ceil(due_s + EXPIRY_S)
         """When the job's data expires. Storage for what a fault could strand on a satellite is reserved until then."""
         self.capture_s = ledger.resources.capture_s
         parts_per_mb = ledger.resources.parts_per_mb

@@ -56,7 +56,10 @@ class FirstPlans:
     async def request(self, job: Job, start_s: float, due_s: float, from_s: float) -> PlanRequest:
         state, sources = self._state, await self._jobs.sources.of(job)
         avoid = (
-            state.to_avoid() | state.slow_to_avoid() | state.stores.crowded_out() | self.room.to_avoid(job)
+            state.to_avoid_for(job)
+            | state.slow_to_avoid()
+            | state.stores.crowded_out()
+            | self.room.to_avoid(job)
         )
         share = state.fleet.policy.stations.repair_share if state.membership.behind_with_repairs() else 0
         return PlanRequest(

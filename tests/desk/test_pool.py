@@ -206,3 +206,22 @@ async def test_a_dry_run_counts_the_hold_only_where_others_crowd_its_place_and_t
     )
     job = job_over([tile], "mosaic", orders[0].terms)
     assert crowding.hold_s(job, world.now_s + later_s) == is_held * fleet.pool.hold_s
+
+
+@pytest.mark.parametrize(("left_s", "status"), [(40_000, "delivered"), (-1, "failed")])
+@played
+async def test_a_part_whose_cell_has_failed_gets_its_own_captures_while_it_has_time(
+    left_s: float, status: str
+) -> None:
+    world = await crowded()
+    await world.place("c", "bob")
+    while not world.merging:
+        await world.play(10)
+    record, due_s = world.latest[world.merging[0].key].job, world.now_s + left_s
+    world.write(replace(record, status="failed", reason="its input 'cell-1' was cancelled", due_s=due_s))
+    await world.play(30_000)
+    order = world.books.get(Order, "c")
+    job = world.admitted[order.parts[0].job]
+    assert (order.status, bool(job.product_steps)) == (status, left_s < 0)
+    assert left_s < 0 or world.latest[job.key].job.start_s + job.deadline_s == pytest.approx(due_s, abs=600)
+    assert world.discarded == {*world.merging[0].source_keys}

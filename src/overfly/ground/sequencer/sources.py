@@ -30,11 +30,9 @@ from overfly.model.jobs.history import JobHistory
 from overfly.model.jobs.job import CAPTURE, PRODUCT, Job, JobRecord, Step
 from overfly.model.jobs.job_format import check_outline, check_outputs, kinds_of, rectified_tile
 from overfly.model.jobs.refusals import BadInput, Obstacle, Refusal
-from overfly.model.jobs.sources import NO_NEED, Need, NeedChanged, Source, SourcesChanged
+from overfly.model.jobs.sources import FAILED_INPUT, NO_NEED, Need, NeedChanged, Source, SourcesChanged
 from overfly.model.ports import Entry, Reads, SiteHost, sleep
 from overfly.model.timeouts import BEAT_WALL_S, REST_WALL_S
-
-_FAILED_INPUT = "its input "
 
 
 @dataclass(slots=True)
@@ -249,7 +247,7 @@ class Sources:
         blamed = held.blamed.union(_blamed(saved.live) if saved else ())
         source = Source(key, state.now_s, blamed=tuple(sorted(blamed)), set_back_s=held.set_back_s)
         if (record := record or self._record(key)) is None:
-            return replace(source, no_product=f"{_FAILED_INPUT}{key!r} was lost with the job records")
+            return replace(source, no_product=f"{FAILED_INPUT}{key!r} was lost with the job records")
         if record.ended_s is None:
             # The sites must confirm the product, and the records must have it, before it can be taken.
             ready_s = record.expected_s + state.wall(BEAT_WALL_S)
@@ -319,8 +317,8 @@ def _keys_for(sources: Iterable[str]) -> dict[str, bytes]:
 
 def _no_product(record: JobRecord) -> str:
     """A long chain of readers all give the first failure, so that the reason does not grow."""
-    if record.reason and record.reason.startswith(_FAILED_INPUT):
+    if record.reason and record.reason.startswith(FAILED_INPUT):
         return record.reason
-    return f"{_FAILED_INPUT}{record.key!r} " + (
+    return f"{FAILED_INPUT}{record.key!r} " + (
         f"failed: {record.reason}" if record.reason else "was cancelled"
     )

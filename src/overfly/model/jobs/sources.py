@@ -18,6 +18,9 @@ import math
 from overfly.model.codec import Extensible, Message
 from overfly.model.jobs.job import JobRecord
 
+FAILED_INPUT = "its input "
+"""The reason of a reader begins so if it has failed with a source."""
+
 
 class Source(Extensible, frozen=True):
     key: str

@@ -8,6 +8,7 @@ import pytest
 import uvloop
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
+from msgspec.structs import replace
 
 from overfly.desk.books import Duty
 from overfly.desk.courier import Courier, Trouble, post
@@ -105,3 +106,29 @@ async def test_a_rest_outlasts_the_site_that_was_asked_for_it() -> None:
         world.restart(site)
     await world.play(6 * HOUR_S)
     assert not world.posts
+
+
+@played
+async def test_a_desk_that_is_the_clerk_again_keeps_a_rest_that_another_was_asked_for() -> None:
+    async def receive(*_: object) -> Trouble:
+        calls.append(world.now_s)
+        return Trouble("it rests", 86_400)
+
+    async def hand_over(site: str) -> None:
+        await world.books.change(Duty, "", lambda duty: replace(duty, site=site))
+        await world.play(HOUR_S)
+        assert world.books.get(Duty).site == site
+
+    world, calls = World(), list[int]()
+    world.post = receive
+    for site in "abc":
+        world.restart(site)
+    await add_webhooks(world, "ada/own")
+    await world.play(HOUR_S)
+    first = world.books.get(Duty).site
+    await hand_over("b" if first == "a" else "a")
+    await place(world, "port", 1)
+    await world.play(6 * HOUR_S)
+    assert len(calls) == 1
+    await hand_over(first)
+    assert len(calls) == 1

@@ -75,6 +75,8 @@ class Clerk:
             await self._books.swap((duty, replace(duty, site=self._desk.site)))
         if await self._follow_jobs():
             await self._forget_old_orders()
+        else:
+            self._couriers.clear()  # What they know of their receivers' rests goes out of date.
 
     def _has_lapsed(self, duty: Duty) -> bool:
         (seen, rounds), revision = self._stood_still, self._books.revision(duty)

@@ -6,7 +6,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from overfly.model.jobs.job import JobRecord
-from overfly.model.jobs.job_format import parse_job
+from overfly.model.jobs.job_format import job_for_any_fleet, parse_job
 from overfly.model.operations.logbook import SeenOutage
 from overfly.workloads.faults import Fault, read_faults, write_faults
 from overfly.workloads.replay import faults_of, submission_of
@@ -39,6 +39,21 @@ def test_a_job_keeps_its_terms_and_its_time_of_day(tmp_path: Path) -> None:
     assert (line.at_s, line.cancel_at_s) == (DAY_S + 500, DAY_S + 900)
     assert parse_job(line.job, fleet) == parse_job(job_on(1), fleet)
     assert submission_of(record, replace(job, steps=job.steps[:1]), 0) is None
+
+
+def test_a_job_keeps_its_parameters_and_is_left_out_if_it_names_its_satellite() -> None:
+    capture = {"id": "c", "op": "capture", "lat": 0, "lon": 0, "size_mb": 100}
+    later = [
+        {"id": "t", "op": "tint", "inputs": ["c"], "parameters": {"gain": 1.5}},
+        {"id": "out", "op": "downlink", "inputs": ["t"]},
+    ]
+    job, named = (
+        job_for_any_fleet({"key": "k", "steps": [capture | more, *later]})
+        for more in ({}, {"satellite": "a-000"})
+    )
+    record = JobRecord("k", "delivered", "", "routine", 0, 0, 0)
+    assert job_for_any_fleet(submission_of(record, job, 0).job) == job
+    assert submission_of(record, named, 0) is None
 
 
 def test_each_outage_is_one_fault_though_several_leaders_noted_it(tmp_path: Path) -> None:

@@ -1,5 +1,6 @@
 """`overfly export`: writes a running fleet's demand and faults as files, which a study or a simulation plays again."""
 
+import math
 from bisect import bisect_left
 from collections.abc import Iterator
 from pathlib import Path
@@ -13,7 +14,7 @@ from overfly.model.inputs.own_files import is_foreign, refuse_taken
 from overfly.model.jobs.history import JobHistory
 from overfly.model.jobs.job import JobRecord
 from overfly.workloads.faults import write_faults
-from overfly.workloads.replay import faults_of, origin_s, submission_of
+from overfly.workloads.replay import MAX_HOURS, faults_of, origin_s, submission_of
 from overfly.workloads.workload import write_workload
 
 WORKLOAD, FAULTS, STUDY = "workload.jsonl", "faults.jsonl", "study.toml"
@@ -29,7 +30,7 @@ class Exported(Struct, frozen=True):
     jobs: int
     faults: int
     left_out: int
-    """The jobs whose steps have expired, or that read other jobs' products."""
+    """The jobs whose steps have expired, or that read other jobs' products, or that name their satellite."""
     refused: int
     """The refusals in the span. A refused job leaves no record, so the workload lacks these."""
     unread_sites: tuple[str, ...]
@@ -54,6 +55,10 @@ def export(client: Client, folder: Path, span_s: float, until_s: float | None = 
     faults = faults_of((it for it in logbook.outages if it.node in nodes), down, since_s, until_s)
     folder.mkdir(parents=True, exist_ok=True)
     settings = [_SIGN, 'title = "What to buy next"', "purchases = true", f'workload = "{WORKLOAD}"']
+    # Both are rounded outward, so that the span has every job at its rounded time.
+    from_s = math.floor(since_s)
+    hours = math.ceil((until_s + 0.1 - from_s) / 3.6) / 1000
+    settings += [f"since_s = {from_s}", *[f"hours = {hours}"] * (hours <= MAX_HOURS)]
     (folder / STUDY).write_text("\n".join([*settings, *[f'faults = "{FAULTS}"'] * bool(faults), ""]))
     write_workload(folder / WORKLOAD, workload)
     write_faults(folder / FAULTS, faults)

@@ -32,7 +32,8 @@ def export(
     if done.refused:
         lines.append(f"It lacks the jobs that were refused ({done.refused:,}), since those leave no record.")
     if done.left_out:
-        lines.append(f"It lacks the jobs that have expired or that read other products ({done.left_out:,}).")
+        lacking = "have expired, read other products or name their satellite"
+        lines.append(f"It lacks the jobs that {lacking} ({done.left_out:,}).")
     lines += [unread(done.unread_sites)] if done.unread_sites else []
     lines.append(f"To see what to buy: overfly study {shlex.quote(done.study)} --fleet FLEET_FILE")
     show(done, "\n".join(lines), as_json)

@@ -21,6 +21,7 @@ from overfly.orbits.light import start_of
 from overfly.studies.study import Generator
 from overfly.workloads.faults import read_faults, write_faults
 from overfly.workloads.generate import make_paired_churn, make_workload
+from overfly.workloads.replay import origin_s, with_windows_moved
 from overfly.workloads.scenario import Scenario
 from overfly.workloads.workload import Submission, read_workload, write_workload
 
@@ -49,6 +50,8 @@ class Inputs(Struct, frozen=True, dict=True):
     check: bool
     variation: Variation | None = None
     """The ranges by which steps and links vary. Their factors are drawn from `seed`."""
+    since_s: float = 0
+    """As in the `Study`. The fleet file in `files` has that day's epoch already."""
 
     @cached_property
     def digest(self) -> str:
@@ -69,8 +72,10 @@ class Inputs(Struct, frozen=True, dict=True):
             shape = msgspec.structs.asdict(self.generator)
             workload = make_workload(self.seed, self.jobs, self.hours, **shape)
         else:
-            original = first_hours(read_workload(folder / WORKLOAD), self.hours)
-            workload = resample(original, self.jobs, self.hours, self.seed)
+            zero_s = origin_s(self.since_s)
+            original = first_hours(read_workload(folder / WORKLOAD), self.hours, self.since_s - zero_s)
+            original = [with_windows_moved(line, zero_s) for line in original] if zero_s else original
+            workload = resample(original, self.jobs, self.hours, self.seed, self.since_s - zero_s)
         write_workload(folder / WORKLOAD, workload)
         if self.churn:
             dues_s = (
@@ -100,8 +105,8 @@ def _with_orbital_phase(fleet_text: str, seed: int) -> str:
     return tomli_w.dumps(document | {"orbits_ahead_s": ahead_s})
 
 
-def first_hours(workload: list[Submission], hours: float) -> list[Submission]:
-    return [submission for submission in workload if submission.at_s <= hours * 3600]
+def first_hours(workload: list[Submission], hours: float, from_s: float = 0) -> list[Submission]:
+    return [submission for submission in workload if from_s <= submission.at_s <= from_s + hours * 3600]
 
 
 def valid_jobs(workload: list[Submission], fleet: Fleet) -> list[tuple[Submission, Job]]:
@@ -115,7 +120,9 @@ def valid_jobs(workload: list[Submission], fleet: Fleet) -> list[tuple[Submissio
     return found
 
 
-def resample(workload: list[Submission], lines: int, hours: float, seed: int) -> list[Submission]:
+def resample(
+    workload: list[Submission], lines: int, hours: float, seed: int, from_s: float = 0
+) -> list[Submission]:
     """Shrink or grow `workload` to `lines` submissions, by sampling it or by adding copies of its jobs.
 
     With the same seed, a larger result contains every submission of a smaller one, so runs at two loads differ only by
@@ -127,8 +134,8 @@ def resample(workload: list[Submission], lines: int, hours: float, seed: int) ->
     for number in range(len(workload), lines):
         lap, place = divmod(number, len(workload))
         original = workload[order[place]]
-        earliest_s = max(0, original.at_s - _COPY_SPREAD_S)
-        at_s = round(rng.uniform(earliest_s, min(hours * 3600, original.at_s + _COPY_SPREAD_S)), 1)
+        earliest_s = max(from_s, original.at_s - _COPY_SPREAD_S)
+        at_s = round(rng.uniform(earliest_s, min(from_s + hours * 3600, original.at_s + _COPY_SPREAD_S)), 1)
         job, cancel_at_s = original.job, original.cancel_at_s
         if isinstance(job, dict) and isinstance(job.get("key"), str):
             job = job | {"key": f"{job['key']}-copy{lap}"}

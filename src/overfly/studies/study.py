@@ -11,6 +11,7 @@ from msgspec import Meta, Struct
 from overfly.model.errors import InputError
 from overfly.model.inputs.decoding import read_toml
 from overfly.studies.changes import suggest
+from overfly.workloads.replay import MAX_HOURS
 
 Positive = Annotated[float, Meta(gt=0, le=1e9)]
 
@@ -35,8 +36,13 @@ class Study(Struct, frozen=True, forbid_unknown_fields=True):
     generate: Generator | None = None
     jobs_per_day: Positive | None = None
     """The rate at which jobs arrive. The default is the workload file's own rate, or 9,000 for a generated workload."""
-    hours: Annotated[float, Meta(gt=0, le=24 * 366)] | None = None
+    hours: Annotated[float, Meta(gt=0, le=MAX_HOURS)] | None = None
     """The length of the period in which jobs arrive. The default covers the whole workload file, or else is 24."""
+    since_s: Annotated[float, Meta(ge=0, le=1e9)] = 0
+    """The mission time at which an exported `workload` began, from which `hours` count.
+
+    The files count from the start of that mission day, and are played with its Sun and its orbits.
+    """
     faults: str | None = None
     """A fault file, in place of `churn`."""
     churn: Annotated[float, Meta(ge=0, le=1)] = 0.0
@@ -94,6 +100,8 @@ def read_study(path: Path | None, settings: Mapping[str, Any]) -> Study:
         ) from None
     if study.workload and study.generate:
         raise InputError(f"{place}: `generate` does not apply to a `workload` file; remove one of them")
+    if study.since_s and not study.workload:
+        raise InputError(f"{place}: `since_s` says when a `workload` file began; name one, or remove it")
     if study.purchases and study.target_min:
         raise InputError(
             f"{place}: `purchases` are ranked at one load, and `target_min` varies it; remove one of them"

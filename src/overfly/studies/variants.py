@@ -4,6 +4,7 @@ import copy
 import itertools
 import math
 from collections.abc import Sequence
+from datetime import timedelta
 from pathlib import Path
 
 import tomli_w
@@ -24,6 +25,7 @@ from overfly.studies.purchases import purchases
 from overfly.studies.study import Generator, Study
 from overfly.workloads.faults import read_faults, read_variation
 from overfly.workloads.generate import make_workload
+from overfly.workloads.replay import origin_s
 from overfly.workloads.workload import read_workload
 
 BASELINE = "baseline"
@@ -102,15 +104,20 @@ class _Source:
 
     def __init__(self, study: Study) -> None:
         self._study, self._folder = study, Path(study.fleet).parent
-        load_fleet(Path(study.fleet))
+        epoch, zero_s = load_fleet(Path(study.fleet)).epoch, origin_s(study.since_s)
         self._document = read_toml(Path(study.fleet))
+        if zero_s:
+            self._document["epoch"] = epoch + timedelta(seconds=zero_s)
+        if zero_s and "elements" not in self._document:  # A shell is laid out at the epoch.
+            self._document["orbits_ahead_s"] = self._document.get("orbits_ahead_s", 0) + zero_s
         self._base = [parse_change(text) for text in study.base]
         self._contents: dict[Path, bytes] = {}
         self._generator = None if study.workload else study.generate or Generator()
         if study.workload:
-            workload = read_workload(Path(study.workload))
-            self._hours = study.hours or max(1, math.ceil(workload[-1].at_s / 3600) if workload else 0)
-            workload = first_hours(workload, self._hours)
+            workload, from_s = read_workload(Path(study.workload)), study.since_s - zero_s
+            last_s = workload[-1].at_s if workload else 0
+            self._hours = study.hours or max(1, math.ceil((last_s - from_s) / 3600))
+            workload = first_hours(workload, self._hours, from_s)
             if not workload:
                 raise InputError(
                     f"{study.workload}: no job arrives within `hours` = {self._hours:g}; add some"
@@ -141,7 +148,13 @@ class _Source:
             raise InputError(f"{place}{blame}{error}") from None
 
     def purchases(self) -> dict[str, list[Change]]:
-        return purchases(load_fleet(Path(self._study.fleet)), self._document)
+        """Return what the baseline could buy, which has all that `base` gives it."""
+        self.variant(BASELINE, [], ())  # This names the change at fault, if one is.
+        document = copy.deepcopy(self._document)
+        for change in self._base:
+            if change.key not in self._conditions:
+                change.apply(document)
+        return purchases(parse_fleet(tomli_w.dumps(document), self._folder), document)
 
     def _inputs(self, document: Table, conditions: Table) -> Inputs:
         study = self._study
@@ -177,6 +190,7 @@ class _Source:
             study.quick,
             study.check,
             variation,
+            study.since_s,
         )
 
     def _variation(self) -> Variation | None:

@@ -1,22 +1,25 @@
 """Turns what a running fleet was asked for, and the outages that it saw, into a workload and faults.
 
-Times move back by whole days, so that each job keeps its time of day, and with that its daylight.
+Times move back by whole days, so that each job keeps its time of day. A study moves the fleet's epoch on by those days,
+which gives each job its season too.
 """
 
 import math
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
-from datetime import timedelta
+from datetime import datetime, timedelta
 from typing import Any
 
-from msgspec import to_builtins
 from msgspec.structs import replace
 
 from overfly.model.jobs.job import CAPTURE, Job, JobRecord, Step
+from overfly.model.jobs.job_format import job_to_json
 from overfly.model.operations.logbook import SeenOutage
 from overfly.workloads.faults import Fault
 from overfly.workloads.workload import Submission
 
+MAX_HOURS = 24 * 366
+"""The longest span that a study can be given."""
 _DAY_S = 86_400
 _LEAST_S = 1.0
 """A restart that was noticed only afterwards has no length."""
@@ -28,24 +31,37 @@ def origin_s(since_s: float) -> float:
 
 
 def submission_of(record: JobRecord, job: Job, zero_s: float) -> Submission | None:
-    """Return None for a job whose steps have expired, or that reads another's product, which a study may not make."""
+    """Return None for a job that a study cannot play.
+
+    Its steps may have expired. It may read another's product, which a study need not make. Or it may name its
+    satellite, which each seed puts elsewhere.
+    """
     if not job.steps or job.steps[-1].op == CAPTURE or job.product_steps:
         return None
-    raw = to_builtins(replace(job, steps=())) | {"steps": [_step(step, zero_s) for step in job.steps]}
-    raw.pop("dates_s", None)
+    if any(step.satellite for step in job.steps):
+        return None
+    raw = job_to_json(replace(job, steps=tuple(_with_baselines_back(step, zero_s) for step in job.steps)))
     at_s = round(record.submitted_s - zero_s, 1)
     end_s = max(at_s, round((record.ended_s or 0) - zero_s, 1))
-    return Submission(at_s, raw, end_s if record.status == "cancelled" else None)
+    return with_windows_moved(Submission(at_s, raw, end_s if record.status == "cancelled" else None), -zero_s)
 
 
-def _step(step: Step, zero_s: float) -> dict[str, Any]:
-    if step.op != CAPTURE:
-        return dict(to_builtins(step))
-    back = timedelta(seconds=zero_s)
-    window = step.window and (step.window[0] - back, step.window[1] - back)
-    baseline_s = None if step.baseline_s is None else step.baseline_s - zero_s
-    moved = replace(step, window=window, baseline_s=baseline_s)
-    return {"lat": step.lat, "lon": step.lon, **to_builtins(moved)}  # A field that is 0 is not encoded.
+def _with_baselines_back(step: Step, by_s: float) -> Step:
+    return step if step.baseline_s is None else replace(step, baseline_s=step.baseline_s - by_s)
+
+
+def with_windows_moved(line: Submission, by_s: float) -> Submission:
+    """Return a submission whose captures' windows are so much later. An invalid job stays as it is."""
+
+    def moved(step: dict[str, Any]) -> dict[str, Any]:
+        times = (datetime.fromisoformat(it) + timedelta(seconds=by_s) for it in step["window"])
+        return step | {"window": [time.isoformat() for time in times]}
+
+    try:
+        steps = [moved(step) if step.get("window") else step for step in line.job["steps"]]
+    except (AttributeError, KeyError, OverflowError, TypeError, ValueError):
+        return line
+    return replace(line, job=line.job | {"steps": steps})
 
 
 def faults_of(

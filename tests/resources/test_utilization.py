@@ -4,10 +4,11 @@ import numpy as np
 import pytest
 
 from overfly.contacts.plan import ContactPlan
+from overfly.model.operations.use import SAMPLE_S, binding, judged, mean_use
 from overfly.resources.ledger import Ledger
 from overfly.resources.timelines import BIN_S, BINS, FULL, HOLD, TRANSMIT
-from overfly.resources.utilization import load_of
-from tests.fleets import small
+from overfly.resources.utilization import load_of, use_of
+from tests.fleets import small, small_ground
 
 
 @pytest.mark.parametrize("now_s", [0, BINS * BIN_S - 700], ids=["at first", "where the ring wraps"])
@@ -54,3 +55,18 @@ def test_it_finds_what_was_booked(now_s: int) -> None:
     rest = load_of(fleet, contacts, ledger, now_s, down)
     assert rest.links and not rest.stores
     assert not any({link.sender, link.receiver} & down for link in (*rest.links, *rest.passes))
+
+
+@pytest.mark.parametrize(("unit", "kind"), [("processor", "processors"), ("line-in", "lines")])
+def test_what_is_full_at_the_stations_binds_though_all_satellites_are_idle(unit: str, kind: str) -> None:
+    fleet = small_ground()
+    contacts, ledger = ContactPlan(fleet), Ledger(fleet)
+    idle = use_of(fleet, contacts, ledger, 0)
+    units = [number for name, number in ledger.resources.number.items() if f"/{unit}/" in name]
+    full = [number for number in units if ledger.resources.node[number] >= len(fleet.satellites)]
+    ledger.apply([ledger.pack("a", np.array([(it, 0, SAMPLE_S, 0, HOLD, 0, 0) for it in full], np.int32))])
+    without_lines = {name: use for name, use in idle.items() if name != "lines"}
+    use = mean_use([(judged(use_of(fleet, contacts, ledger, 0)), 1), (without_lines, 0)])
+    assert (binding(use), use[kind].busiest, idle[kind].busiest) == (kind, 1, 0)
+    assert use[kind].mean == pytest.approx(0.5 if kind == "lines" else len(full) / len(units), abs=1e-4)
+    assert mean_use([(use, 1), (without_lines, 1)])["lines"] == use["lines"]

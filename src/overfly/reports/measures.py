@@ -99,7 +99,7 @@ def measure(folder: Path, name: str) -> Measures:
         edges_s,
         Use(
             *_link_use(audit, np.sum([batch.moved_mb for batch in batches], axis=0), edges_s),
-            _mean_level(busy, edges_s) / len(fleet.satellites),
+            _mean_level(busy, edges_s) / sum(node.processors for node in fleet.capabilities.values()),
             *_store_use(audit, batches, edges_s),
         ),
         _mean_level(down, edges_s),

@@ -11,7 +11,7 @@ from overfly.contacts.plan import ContactPlan
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.operations.overview import LinkLoad, Load, StoreLoad
 from overfly.model.operations.use import SAMPLE_S, Use
-from overfly.resources.kinds import CAMERA, PROCESSOR, STORE, TRANSMITTER
+from overfly.resources.kinds import CAMERA, LINE_IN, LINE_OUT, PROCESSOR, STORE, TRANSMITTER
 from overfly.resources.ledger import Ledger
 from overfly.resources.timelines import BIN_S, FULL, Ints
 
@@ -65,14 +65,21 @@ def use_of(
     is_up = np.array([not (name in down or fleet.has_retired(name, now_s)) for name in fleet.names])
     working = np.flatnonzero(is_up[:satellites])
 
-    def on_board(kind: int) -> Use:
-        counts = resources.count[kind, working]
-        units = np.repeat(resources.first[kind, working] - counts.cumsum() + counts, counts) + np.arange(
-            counts.sum()
-        )
-        return _use(
-            ledger.reserved_s(units, np.full_like(units, from_s), np.full_like(units, until_s)), SAMPLE_S
-        )
+    stations = satellites + np.flatnonzero(is_up[satellites:])
+
+    def held(kind: int, nodes: Ints) -> tuple[NDArray[Any], Ints]:
+        """Return the reserved seconds and all the seconds of each node that has units of this kind."""
+        counts = resources.count[kind, nodes]
+        firsts = np.repeat(resources.first[kind, nodes] - counts.cumsum() + counts, counts)
+        units = firsts + np.arange(counts.sum())
+        used_s = ledger.reserved_s(units, np.full_like(units, from_s), np.full_like(units, until_s))
+        by_node_s = np.bincount(np.repeat(np.arange(len(nodes)), counts), used_s, len(nodes))
+        return by_node_s[counts > 0], counts[counts > 0] * SAMPLE_S
+
+    def together(*pools: tuple[NDArray[Any], Ints]) -> Use:
+        """Work in one pool cannot move to another, so the busiest tenth is that of the busiest pool."""
+        whole = _use(*map(np.concatenate, zip(*pools, strict=True)))
+        return Use(whole.mean, max(_use(*pool).busiest for pool in pools))
 
     sender, transmitters, peer, start_s, end_s, _ = _contacts(fleet, contacts, ledger, from_s, until_s)
     start_s, end_s = (times.clip(from_s, until_s).astype(np.int64) for times in (start_s, end_s))
@@ -87,13 +94,16 @@ def use_of(
         return _use(used_s[open_s > 0], np.minimum(open_s, most_s)[open_s > 0])
 
     antennas = np.array([fleet.capabilities[name].antennas for name in fleet.names], np.int64)
-    return {
-        "cameras": on_board(CAMERA),
-        "processors": on_board(PROCESSOR),
+    use = {
+        "cameras": _use(*held(CAMERA, working)),
+        "processors": together(held(PROCESSOR, working), held(PROCESSOR, stations)),
         "crosslinks": in_contact(is_open & (peer < satellites), transmitters, SAMPLE_S),
         "antennas": in_contact(is_open & (peer >= satellites), peer, antennas * SAMPLE_S),
         "stores": _use(_store_levels(fleet, ledger, from_s, until_s)[working].mean(axis=1), 1),
     }
+    if resources.count[LINE_OUT].any():
+        use["lines"] = together(held(LINE_OUT, stations), held(LINE_IN, stations))
+    return use
 
 
 def _use(used: NDArray[Any], room: NDArray[Any] | int) -> Use:

@@ -4,9 +4,10 @@ from collections.abc import Mapping, Sequence
 from statistics import fmean
 
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
-KINDS = ("cameras", "processors", "crosslinks", "antennas", "stores")
+KINDS = ("cameras", "processors", "crosslinks", "antennas", "stores", "lines")
+"""Only a fleet whose lines between stations are limited has the last."""
 SAMPLE_S = 300
 """The leader looks this often at what is reserved until its next look."""
 FULL_SHARE = 0.8
@@ -27,15 +28,12 @@ class Use(Struct, frozen=True):
 
 def mean_use(samples: Sequence[tuple[Mapping[str, Use], int]]) -> dict[str, Use]:
     """Average these samples, each of which comes with its weight."""
-    weights = [weight for _, weight in samples]
-    return {
-        kind: Use(
-            round(fmean([use[kind].mean for use, _ in samples], weights), 4),
-            round(fmean([use[kind].busiest for use, _ in samples], weights), 4),
-            round(fmean([use[kind].bound for use, _ in samples], weights), 4),
-        )
-        for kind in (KINDS if any(weights) else ())
-    }
+    means = {}
+    for kind in KINDS:
+        if found := [(astuple(use[kind]), weight) for use, weight in samples if weight and kind in use]:
+            figures, weights = zip(*found, strict=True)
+            means[kind] = Use(*(round(fmean(column, weights), 4) for column in zip(*figures, strict=True)))
+    return means
 
 
 def judged(sample: Mapping[str, Use]) -> dict[str, Use]:

@@ -12,6 +12,8 @@ from overfly.desk.catalogue.index import Search
 from overfly.desk.catalogue.keeper import OTHER, CatalogueKeeper
 from overfly.ground.network.tickets import always_waiting
 from overfly.model.errors import Unavailable
+from overfly.model.jobs.captures import Capture
+from overfly.model.jobs.history import PlacedStep
 from overfly.model.jobs.job import Delivery
 from overfly.model.jobs.job_format import job_for_any_fleet
 from overfly.orders.areas import Tile
@@ -105,3 +107,39 @@ async def test_a_joined_picture_is_in_the_collection_of_its_parts(
     tasks = [asyncio.create_task(work) for work in (keeper.search(Search(), 10), keeper.follow())]
     [first], _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
     assert ({it["id"]: it["collection"] for it in first.result()}["joined"], bugs) == (collection, [])
+
+
+@pytest.mark.parametrize("captures", [(Capture(52, 4, 7200.5),), ()], ids=["listed", "before format 11"])
+@played
+async def test_the_sketch_of_a_product_of_products_has_their_place_and_time(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, captures: tuple[Capture, ...]
+) -> None:
+    async def item(key: str) -> dict[str, Any]:
+        raise Unavailable
+
+    async def history(key: str) -> Any:
+        whole, planned = (
+            await World.history(world, key),
+            PlacedStep("cap0", 0, "capture", "a", 7200, 7201, 1, None),
+        )
+        return replace(whole, tasks=(planned,) if key == "a" and not captures else ())
+
+    monkeypatch.setattr("overfly.desk.catalogue.keeper.STUCK_WALL_S", None)
+    world, bugs = World(), list[Exception]()
+    world.item, world.history = item, history
+    for job in (job_over([Tile(52, 4)], "mosaic", Terms(key="a")), job_for_any_fleet(reader("a"))):
+        record = await world.submit(job, world.holders[0], always_waiting)
+        world.write(
+            replace(record, status="delivered", delivery=Delivery("all", {}, "", 1, captures=captures))
+        )
+    desk = world.desk("a", world.books)
+    desk.tokens.derived_key = str.encode
+    keeper = CatalogueKeeper(desk, tmp_path / "index", bugs.append)
+    tasks = [asyncio.create_task(work) for work in (keeper.search(Search(), 10), keeper.follow())]
+    [first], _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    [found] = (it for it in first.result() if it["id"] == "joined")
+    assert found["bbox"] == pytest.approx([3.85, 51.91, 4.15, 52.09], abs=0.01) and not bugs
+    assert [found["properties"][f"{it}_datetime"][11:] for it in ("start", "end")] == [
+        "02:00:00Z",
+        "02:00:01Z",
+    ]

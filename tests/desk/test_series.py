@@ -250,15 +250,16 @@ async def test_the_parts_of_an_order_since_a_product_have_its_tiles_times_or_are
     await world.play(HOUR_S)
     terms = Terms().since(tiles_in(history_of(*world.admitted.values(), 10, -90_000)))
     since = msgspec.to_builtins({"baseline_s": terms.baseline_s, "baseline_tiles": terms.baseline_tiles})
+    unordered = since | {"baseline_tiles": [[*it[:2], 0] for it in since["baseline_tiles"]]}
     with pytest.raises(httpx.HTTPStatusError, match="422") as refusal:
-        await ask(world, "POST", "/v1/orders", key="once", recipe="change", area=border, **since)
+        await ask(world, "POST", "/v1/orders", key="once", recipe="change", area=border, **unordered)
     assert "90,010 s apart" in refusal.value.response.text
     await ask(world, "POST", "/v1/orders", key="once", recipe="change", area=area, **since)
     watch = {"key": "watch", "recipe": "change", "area": area, "schedule": "FREQ=HOURLY;INTERVAL=4;COUNT=3"}
     await ask(world, "POST", "/v1/standing-orders", **watch, **since)
     await world.play(HOUR_S)
     with pytest.raises(httpx.HTTPStatusError, match="422"):
-        await ask(world, "PATCH", WATCH, area=border)
+        await ask(world, "PATCH", WATCH, area=border, **unordered)
     assert (await ask(world, "PATCH", WATCH, priority="urgent")).json()["series"] == 1
     await world.play(4 * HOUR_S)
     assert (await ask(world, "PATCH", WATCH, baseline_s=10)).json()["series"] == 2

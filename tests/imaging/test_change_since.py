@@ -5,13 +5,21 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+from overfly.ground.products.descriptions import captures_in
+from overfly.ground.records.carrying_over import bare_history
+from overfly.imaging.baseline import by_baseline
 from overfly.imaging.camera import window_of
+from overfly.imaging.grid import Grid
 from overfly.imaging.product import describe
+from overfly.imaging.raster import Shot
 from overfly.imaging.windows import centres
 from overfly.model.errors import InputError
 from overfly.model.jobs.history import JobHistory, PlacedStep
-from overfly.model.jobs.job import Job, JobRecord
+from overfly.model.jobs.job import Delivery, Job, JobRecord
+from overfly.model.jobs.job_format import fingerprint, has_fingerprint
+from overfly.orders.areas import Tile
 from overfly.orders.baselines import tiles_in
 from overfly.orders.recipes import Terms, job_over
 from tests.imaging.test_change import (
@@ -53,17 +61,65 @@ def test_a_felling_between_the_captures_of_a_mosaic_is_marked_only_where_that_ha
     assert marks(result)[:, : column - 1].all() and not marks(result)[:, column + 1 :].any()
 
 
-@pytest.mark.parametrize("span_s", [490, DAY_S, DAY_S + 1])
-def test_a_field_has_the_time_of_its_tile_and_on_a_border_the_earlier_within_a_day(span_s: float) -> None:
+@pytest.mark.parametrize("is_later_on_top", [True, False])
+def test_tiles_that_straddle_the_earlier_ones_mark_only_where_that_product_had_forest(
+    tmp_path: Path, is_later_on_top: bool
+) -> None:
+    """Only the earlier product's record is left, and its two tiles are days apart."""
+    scenes = {"on_2026_06_01": all_over(FOREST), "on_2027_01_05": all_over(FELLED)}
+    fleet, draw = fleet_with(tmp_path, **scenes), random.Random(0)
     mosaic = job_over(box(10, 1, 10.3, 1.1), "mosaic", Terms())
-    terms = Terms().since(tiles_in(history_of(mosaic, 10 + span_s, 10)))
-    fields, border = (box(10.02, 1, 10.1, 1.05), box(10.2, 1, 10.25, 1.05)), box(10.1, 1, 10.2, 1.05)
-    assert [job_over(it, "change", terms).steps[0].baseline_s for it in fields] == [10 + span_s, 10]
+    product = product_of(fleet, mosaic, 0, draw)
+    times_s = (0, 2.5 * DAY_S) if is_later_on_top else (2.5 * DAY_S, 0)
+    captures = tuple(replace(it, time_s=at_s) for it, at_s in zip(captures_in(product), times_s, strict=True))
+    record = replace(history_of(mosaic).record, delivery=Delivery("mosaic", {}, "", 1, captures=captures))
+    terms = Terms().since(tiles_in(bare_history(record)))
+    result = ordered(fleet, box(10.1, 1, 10.25, 1.05), terms, 4 * DAY_S, draw)
+    column = round((captures[1].bbox[0] - result.grid.lon) / result.grid.lon_per_column)
+    sides = marks(result)[1:-1, 1 : column - 1].mean(), marks(result)[1:-1, column + 1 : -1].mean()
+    assert sides == ((1, 0) if is_later_on_top else (0, 1)) and result.has_data.mean() > 0.95
+
+
+def test_a_box_of_the_baseline_may_cross_the_antimeridian() -> None:
+    boxes = (179.98, 0, -179.98, 1, 5), (-179.99, 0, -179, 1, 7), (10, 0, 11, 1, 9)
+    shot, grid = Shot("a", 0.5, -180, 0, 0, 0, baseline_boxes=boxes), Grid(6, 1, 179.97, 0.5, 0.01, -0.01)
+    drawn = by_baseline(grid, shot, 3, lambda part, time_s: np.full((part.height, part.width), time_s))
+    assert drawn.tolist() == [[3, 5, 5, 5, 7, 7]]
+
+
+def test_a_field_has_the_time_of_its_tile_and_on_a_border_both() -> None:
+    mosaic = job_over(box(10, 1, 10.3, 1.1), "mosaic", Terms())
+    terms = Terms(key="k").since(tiles_in(history_of(mosaic, 3 * DAY_S, 10)))
+    areas = box(10.02, 1, 10.1, 1.05), box(10.2, 1, 10.25, 1.05), box(10.1, 1, 10.2, 1.05)
+    jobs = [job_over(it, "change", terms) for it in areas]
+    assert [(job.steps[0].baseline_s, [it[-1] for it in job.steps[0].baseline_boxes]) for job in jobs] == [
+        (3 * DAY_S, []),
+        (10, []),
+        (10, [3 * DAY_S, 10]),
+    ]
+    before_format_11 = job_over(areas[-1], "change", terms.since_time(10))
+    assert has_fingerprint(jobs[-1], fingerprint(before_format_11))
+    assert not has_fingerprint(before_format_11, fingerprint(jobs[-1]))
+
+
+@pytest.mark.parametrize("span_s", [490, DAY_S, DAY_S + 1])
+def test_ground_that_was_captured_twice_has_the_earlier_time_within_a_day(span_s: float) -> None:
+    mosaic = job_over([Tile(1, 10), Tile(1, 10.01)], "mosaic", Terms())
+    terms = Terms().since(tiles_in(history_of(mosaic, 10, 10 + span_s)))
     if span_s <= DAY_S:
-        assert job_over(border, "change", terms).steps[0].baseline_s == 10
+        capture = job_over([Tile(1, 10)], "change", terms).steps[0]
+        assert (capture.baseline_s, capture.baseline_boxes[-1][-1]) == (10, 10)
     else:
         with pytest.raises(InputError, match="86,401 s apart"):
-            job_over(border, "change", terms)
+            job_over([Tile(1, 10)], "change", terms)
+
+
+@pytest.mark.parametrize("flaw", [(b'"lat":1.0', b'"lat":1e9'), (b'"shots"', b'"stohs"'), (b"II", b"..")])
+def test_a_product_that_misstates_its_captures_has_none(tmp_path: Path, flaw: tuple[bytes, bytes]) -> None:
+    fleet = fleet_with(tmp_path, on_2026_06_01=all_over(FOREST))
+    product = product_of(fleet, job_over([Tile(1.0, 10)], "mosaic", Terms()), 5, random.Random(0))
+    assert [(it.lat, it.lon, it.time_s) for it in captures_in(product)] == [(1, 10, 5)]
+    assert captures_in(product.replace(*flaw, 1)) == ()
 
 
 @pytest.mark.parametrize("is_felled_later", [False, True])

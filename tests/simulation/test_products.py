@@ -36,7 +36,7 @@ def test_an_outline_reaches_the_camera_and_outlives_a_repair(tmp_path: Path) -> 
     stage.keeps_every_promise()
 
 
-def test_a_late_capture_is_looked_back_to_at_its_planned_time_before_and_after_expiry(tmp_path: Path) -> None:
+def test_a_late_capture_is_looked_back_to_at_the_time_that_it_was_taken(tmp_path: Path) -> None:
     area = shapely.box(-140.1, -20.1, -139.8, -19.8).__geo_interface__
     terms = Terms(start="now", min_sun_elevation_deg=None, tile_mb=1200, deadline_s=30000)
     stage = Stage(tmp_path, job_to_json(write_job("change", area, replace(terms, key="a"))))
@@ -51,16 +51,13 @@ def test_a_late_capture_is_looked_back_to_at_its_planned_time_before_and_after_e
     assert set(taken_s.values()) - {task.start_s for task in history.tasks}, "none was late"
     since = terms.since(tiles_in(history))
     assert since == terms.since(tiles_in(history.thinned()))
-    captures = [(history.job.step[it.step], it.start_s) for it in history.tasks if it.op == "capture"]
-    planned_s = {(step.lat, step.lon): round(start_s, 3) for step, start_s in captures}
-    assert all(0 <= round(taken_s[place], 3) - at_s <= 50 for place, at_s in planned_s.items())
     stage.keeps_every_promise()
 
     (folder := tmp_path / "later").mkdir()
     later = write_job("change", area, replace(since, key="b", not_before_s=round(stage.now_s)))
     stage = Stage(folder, job_to_json(later))
     stage.until("delivered")
-    assert {(it.lat, it.lon): it.baseline_s for it in describe(product_of(stage, "b")).shots} == planned_s
+    assert {(it.lat, it.lon): it.baseline_s for it in describe(product_of(stage, "b")).shots} == taken_s
     stage.keeps_every_promise()
 
 

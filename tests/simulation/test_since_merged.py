@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from overfly.ground.records import captures
 from overfly.imaging.product import describe
@@ -22,7 +23,10 @@ def test_no_removal_alters_the_captures_of_a_product_of_products(
     site = stage.leader()
     tiles = tiles_in(at_desk(stage, site, "captures", "joined"))
     taken_s = sorted(shot.time_s for shot in describe(stage.product("joined")).shots)
-    assert sorted(it.time_s for it in tiles) == pytest.approx(taken_s, abs=0.001) and len(tiles) == 2
+    assert sorted(it.time_s for it in tiles) == taken_s and [it.layer for it in tiles] == [0, 1]
+    planned = at_desk(stage, site, "captures", "joined")
+    planned = replace(planned, record=replace(planned.record, delivery=None))
+    assert sorted(it.time_s for it in tiles_in(planned)) == pytest.approx(taken_s, abs=0.001)
     assert at_desk(stage, site, "captures", "joined", ADA).code == 403
     assert "west" not in str(at_desk(stage, site, "captures", "joined").job)
 

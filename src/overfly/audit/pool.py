@@ -159,7 +159,7 @@ def _keeps_to(tile: Step, asked: Step, audit: Audit) -> bool:
         given = -from_s, until_s, sun_deg, step.max_off_nadir_deg, step.max_cloud_percent
         return [math.inf if it is None else it for it in given]
 
-    is_alike = (tile.baseline_s, tile.before_baseline) == (asked.baseline_s, asked.before_baseline)
+    is_alike = len({(it.baseline_s, it.before_baseline, it.baseline_boxes) for it in (tile, asked)}) == 1
     return is_alike and all(ours <= theirs for ours, theirs in zip(limits(tile), limits(asked), strict=True))
 
 

@@ -152,6 +152,7 @@ def shot_of(event: Captured, step: Step) -> Shot:
         step.outline,
         step.baseline_s,
         step.before_baseline,
+        baseline_boxes=step.baseline_boxes,
     )
 
 

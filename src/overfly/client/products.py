@@ -26,6 +26,7 @@ from overfly.model.errors import (
 )
 from overfly.model.inputs.own_files import PRODUCT_SIGNS, is_foreign
 from overfly.model.jobs.history import JobHistory
+from overfly.model.jobs.job import Job, JobRecord
 from overfly.model.jobs.job_format import GEOJSON, GEOTIFF, product_file, product_type
 from overfly.orders.recipes import DEFAULT_TERMS, Terms
 
@@ -108,18 +109,25 @@ class ProductCalls(JobCalls):
     def since(self, earlier: datetime | str, terms: Terms = DEFAULT_TERMS) -> Terms:
         """Return `terms` with which a "change" goes back to a time, or to the product with that key.
 
-        The product may have been deleted, or have expired. Each tile goes back to the earliest capture that the product
-        shows of its ground. An order with these terms raises `InputError` if those captures are over a day apart.
+        The product may have been deleted, or have expired. Each pixel goes back to the capture that the product shows
+        of it. Of several captures of the same ground it takes the earliest, and an order with these terms raises
+        `InputError` if those are over a day apart.
         """
         from overfly.orders import baselines  # loads GEOS, which most calls can do without
 
         if not isinstance(earlier, str):
             epoch = self._ask(FleetFacts, "GET", "/v1/fleet").epoch
             return terms.since_time((earlier.replace(tzinfo=earlier.tzinfo or UTC) - epoch).total_seconds())
-        history = self._ask(JobHistory, "GET", f"{job_path(earlier)}/history?or_captures=true")
+        try:
+            history = self._ask(JobHistory, "GET", f"{job_path(earlier)}/history?or_captures=true")
+        except Refused:  # A restore may have brought back only its record.
+            record = self._ask(JobRecord, "GET", job_path(earlier))
+            if not (record.delivery and record.delivery.captures):
+                raise
+            history = JobHistory(record, Job(earlier, ()), (), (), ())
         if history.record.delivery is None:
             raise Refused(f"job {earlier!r} has no product to compare with: it is {history.record.status}")
-        if history.job.product_steps:
+        if history.job.product_steps and not history.record.delivery.captures:
             history = self._ask(JobHistory, "GET", f"{job_path(earlier)}/history?only_captures=true")
         return terms.since(baselines.tiles_in(history))
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from functools import partial
+from typing import TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,6 +13,7 @@ from overfly.imaging.raster import Raster, Shot, Words, blank
 from overfly.imaging.rims import Borrowed
 from overfly.imaging.windows import centres, covered_by, part_of
 
+_Value = TypeVar("_Value", bound=np.generic)
 Past = Callable[[Grid, Shot], Words]
 """Draws the past under a shot, on a grid that may be skewed."""
 
@@ -23,9 +25,32 @@ def stated_baseline(earth: Earth) -> Past:
         if shot.baseline_s is None:
             return earth.earlier(grid, shot.time_s, shot.time_s)
         ground = earth.earlier if shot.before_baseline else earth.cloudless
-        return ground(grid, shot.baseline_s, shot.time_s)
+        return by_baseline(
+            grid, shot, shot.baseline_s, lambda part, time_s: ground(part, time_s, shot.time_s)
+        )
 
     return draw
+
+
+def by_baseline(
+    grid: Grid, shot: Shot, elsewhere_s: float, draw: Callable[[Grid, float], NDArray[_Value]]
+) -> NDArray[_Value]:
+    """Return what `draw` gives for each pixel at the time of its box among the shot's, or else at `elsewhere_s`."""
+    if not shot.baseline_boxes:
+        return draw(grid, elsewhere_s)
+    (lons, lats), times_s = centres(grid, shot.lon), np.full((grid.height, grid.width), elsewhere_s, float)
+    for west, south, east, north, time_s in shot.baseline_boxes:
+        times_s[((lons - west) % 360 <= (east - west) % 360) & (south <= lats) & (lats <= north)] = time_s
+    picture = None
+    for time_s in np.unique(times_s).tolist():
+        is_then = times_s == time_s
+        rows, columns = (np.flatnonzero(is_then.any(axis)).tolist() for axis in (1, 0))
+        box = slice(rows[0], rows[-1] + 1), slice(columns[0], columns[-1] + 1)
+        drawn = draw(part_of(grid, *box), time_s)
+        picture = np.zeros(times_s.shape, drawn.dtype) if picture is None else picture
+        np.copyto(picture[box], drawn, where=is_then[box])
+    assert picture is not None
+    return picture
 
 
 def earlier_captures(earth: Earth, grid: Grid, inputs: Sequence[Raster], numbers: NDArray[np.uint16]) -> Past:

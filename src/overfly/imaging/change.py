@@ -1,4 +1,4 @@
-"""The operation `change`: the difference of vegetation between a capture and its one baseline."""
+"""The operation `change`: the difference of vegetation between a capture and its baseline."""
 
 from collections.abc import Iterator, Sequence
 from functools import partial
@@ -9,7 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from overfly.imaging.baseline import Past, drawn_at, drawn_on, earlier_captures, stated_baseline
+from overfly.imaging.baseline import Past, by_baseline, drawn_at, drawn_on, earlier_captures, stated_baseline
 from overfly.imaging.camera import is_same_ground, window_of
 from overfly.imaging.change_bands import DIFFERENCE, LEAST_MARKED, UNCHANGED, Quality, compare
 from overfly.imaging.clouds import cloud_of, without
@@ -124,7 +124,9 @@ def _hazy(
             if (is_past := is_hazy & ~is_shown).any():
                 earlier = shot.baseline_s is None or shot.before_baseline
                 time_s = shot.time_s if shot.baseline_s is None else shot.baseline_s
-                found[box] |= is_past & unstated(part_of(grid, *box), time_s, earlier=earlier)
+                found[box] |= is_past & by_baseline(
+                    part_of(grid, *box), shot, time_s, partial(unstated, earlier=earlier)
+                )
     return found
 
 

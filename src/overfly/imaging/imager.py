@@ -420,7 +420,8 @@ def _in_floats(shot: Shot) -> Shot:
     lat, lon, time_s, off_nadir_deg, azimuth_deg = (number + 0.0 for number in numbers)
     outline = tuple(tuple((x + 0.0, y + 0.0) for x, y in ring) for ring in shot.outline)
     framing = outline, None if shot.baseline_s is None else shot.baseline_s + 0.0, shot.before_baseline
-    return Shot(shot.satellite, lat, lon, time_s, off_nadir_deg, azimuth_deg, *framing)
+    boxes = tuple((w + 0.0, s + 0.0, e + 0.0, n + 0.0, t + 0.0) for w, s, e, n, t in shot.baseline_boxes)
+    return Shot(shot.satellite, lat, lon, time_s, off_nadir_deg, azimuth_deg, *framing, baseline_boxes=boxes)
 
 
 def _earth_of(fleet: Fleet) -> Earth:

@@ -10,6 +10,7 @@ from msgspec import Struct
 from numpy.typing import DTypeLike, NDArray
 
 from overfly.imaging.grid import Bounds, Grid, lon_stretch
+from overfly.model.jobs.captures import BaselineBox
 from overfly.model.jobs.job import Outline
 
 BANDS = 4
@@ -48,6 +49,8 @@ class Shot(Struct, frozen=True, omit_defaults=True):
     """If the capture is another job's, the ground of it that this job may show. In the product it is the `outline`."""
     lacks_infrared: bool = False
     """Whether it shows a scene without near infrared. Only the cloud mask may use the green that stands in for that."""
+    baseline_boxes: tuple[BaselineBox, ...] = ()
+    """As in the capture's `Step`."""
 
 
 class Band(Struct, frozen=True, array_like=True):

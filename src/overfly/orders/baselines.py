@@ -1,9 +1,11 @@
-"""Finds the baseline of each tile of a `change` that is measured from an earlier product.
+"""Finds the baselines of a `change` that is measured from an earlier product.
 
-That product's tiles may have been captured hours or days apart, and a capture has one baseline. So each new tile takes
-the time at which the product shows its ground. Of several times it takes the earliest, which misses no lasting
-change, but may mark again what the later captures showed.
-So an order is refused if they are more than `MAX_SPAN_S` apart.
+That product's tiles may have been captured hours or days apart, and need not lie as the new ones do. So each new
+capture takes along the boxes and times of the earlier ones under it, and each pixel goes back to the one on top.
+
+A product with several captures of the same ground may show any of them, since cloud decides. Such ground goes back to
+the earliest, which misses no lasting change, but may mark again what the later ones showed. So an order is refused if
+those are more than `MAX_SPAN_S` apart.
 """
 
 from collections.abc import Iterator, Sequence
@@ -12,12 +14,12 @@ from itertools import combinations
 import shapely
 from shapely.geometry.base import BaseGeometry
 
-from overfly.imaging.camera import is_same_ground, window_of
+from overfly.imaging.camera import Framed, is_same_ground, window_of
 from overfly.model.errors import InputError
 from overfly.model.jobs.history import JobHistory
 from overfly.model.jobs.job import CAPTURE, beside
 from overfly.orders.areas import Tile
-from overfly.orders.recipes import BaselineTile
+from overfly.orders.recipes import Baseline, BaselineTile
 
 MAX_SPAN_S = 86_400
 """The captures of one order are seldom further apart than this, and little ground changes within it."""
@@ -26,46 +28,62 @@ _SLIVER_SQUARE_DEG = 1e-12
 
 
 def tiles_in(history: JobHistory) -> list[BaselineTile]:
-    """Return the captures of a delivered job. Only a recipe's are known to lie on each other in their order.
+    """Return the captures of a delivered job, as its delivery lists them.
 
-    The times are the planned ones, since only those outlast the product. A capture may begin later, but never sooner.
+    If that lists none, they have the times of the plan, and only a recipe's are known to lie on each other in their
+    order. A capture may begin later than planned, but never sooner.
     """
-    steps = history.job.step
-    times_s = {it.step: round(it.start_s, 3) for it in history.tasks if it.op == CAPTURE}
-    names = [f"cap{number}" for number in range(len(times_s))]
-    is_layered = times_s.keys() == set(names) and not any(
-        is_same_ground(steps[one], steps[other]) for one, other in combinations(names, 2)
+    captures = list[tuple[Framed, float]]()
+    if (delivery := history.record.delivery) and delivery.captures:
+        captures += [(it, it.time_s) for it in delivery.captures]
+        is_in_order = True
+    else:
+        times_s = {it.step: round(it.start_s, 3) for it in history.tasks if it.op == CAPTURE}
+        names = [f"cap{number}" for number in range(len(times_s))]
+        is_in_order = times_s.keys() == set(names)
+        captures += [(history.job.step[name], times_s[name]) for name in (names if is_in_order else times_s)]
+    is_layered = is_in_order and not any(
+        is_same_ground(one, other) for (one, _), (other, _) in combinations(captures, 2)
     )
     return [
-        BaselineTile(window_of(steps[name]).bbox, times_s[name], layer * is_layered)
-        for layer, name in enumerate(names if is_layered else times_s)
+        BaselineTile(window_of(ground).bbox, time_s, layer * is_layered)
+        for layer, (ground, time_s) in enumerate(captures)
     ]
 
 
-def baselines_s(tiles: Sequence[Tile], earlier: Sequence[BaselineTile]) -> Iterator[float | None]:
-    """Yield the baseline of each tile of one job, or None if the earlier product has none of its ground.
+def baselines_over(
+    tiles: Sequence[Tile], earlier: Sequence[BaselineTile], elsewhere_s: float | None
+) -> Iterator[Baseline]:
+    """Yield the baselines of each tile of one job. One of which the earlier product has nothing gets `elsewhere_s`.
 
     Neighbouring tiles overlap, and a mosaic shows the later one there. That holds for both products.
     """
     lon = tiles[0].lon
-    old = [(it, _box(it.bbox, lon)) for it in earlier]
+    old = [(it, _box(it.bbox, lon)) for it in sorted(earlier, key=lambda it: (it.layer, -it.time_s))]
     new = [_box(window_of(tile).bbox, lon) for tile in tiles]
     for number, tile in enumerate(tiles):
-        under = [(it, box) for it, box in old if box.intersects(new[number])]
+        under = [(it, box) for it, box in old if (box & new[number]).area > _SLIVER_SQUARE_DEG]
         shown = _without(new[number], new[number + 1 :]) if under else new[number]
-        times_s = {
-            it.time_s
+        grounds = (
+            (it, _without(box, [top for other, top in under if other.layer > it.layer]) & shown)
             for it, box in under
-            if (_without(box, [top for other, top in under if other.layer > it.layer]) & shown).area
-            > _SLIVER_SQUARE_DEG
-        }
-        if times_s and (span_s := max(times_s) - min(times_s)) > MAX_SPAN_S:
+        )
+        seen = [(it, ground) for it, ground in grounds if ground.area > _SLIVER_SQUARE_DEG]
+        _check_span(tile, seen)
+        time_s = min((it.time_s for it, _ in seen), default=elsewhere_s)
+        has_several = any(it.time_s != time_s for it, _ in under)
+        yield Baseline(time_s, tuple((*it.bbox, it.time_s) for it, _ in under if has_several))
+
+
+def _check_span(tile: Tile, seen: Sequence[tuple[BaselineTile, BaseGeometry]]) -> None:
+    for (one, ground), (other, other_ground) in combinations(seen, 2):
+        span_s = abs(one.time_s - other.time_s)
+        if span_s > MAX_SPAN_S and (ground & other_ground).area > _SLIVER_SQUARE_DEG:
             raise InputError(
-                f"since: the earlier product's captures of the tile at {tile.lat:.3f}, {tile.lon:.3f} are "
-                f"{span_s:,.0f} s apart, which is over a day, and a tile has one baseline. Give a time instead, "
+                f"since: the earlier product has captures of the same ground near {tile.lat:.3f}, {tile.lon:.3f} "
+                f"that are {span_s:,.0f} s apart, which is over a day, and may show either. Give a time instead, "
                 "such as that of the product's first capture"
             )
-        yield min(times_s, default=None)
 
 
 def _box(bbox: Sequence[float], lon: float) -> shapely.Polygon:

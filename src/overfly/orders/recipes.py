@@ -7,7 +7,7 @@ A detector that runs on each tile comes before they are joined.
 import secrets
 from collections.abc import Container, Iterable, Mapping, Sequence
 from datetime import datetime
-from typing import TYPE_CHECKING, Annotated, Literal
+from typing import TYPE_CHECKING, Annotated, Literal, NamedTuple
 
 from msgspec import Meta, Struct
 from msgspec.structs import replace
@@ -16,6 +16,7 @@ from overfly.model.codec import Extensible
 from overfly.model.errors import InputError
 from overfly.model.inputs.fields import Latitude, Longitude, shown, suggestion
 from overfly.model.inputs.parameters import Parameters, Value, arguments_of, parameters_of
+from overfly.model.jobs.captures import MAX_CAPTURES, BaselineBox, PastTime
 from overfly.model.jobs.job import (
     CAPTURE,
     CLOUD_MASK,
@@ -24,7 +25,6 @@ from overfly.model.jobs.job import (
     PRODUCT,
     IfCloudy,
     Job,
-    PastTime,
     Start,
     Step,
 )
@@ -35,7 +35,6 @@ if TYPE_CHECKING:
     from overfly.orders.areas import Tile
 
 TILE_MB = 3000.0
-MAX_BASELINE_TILES = 256
 _FOR_EACH_TILE = {"mask": CLOUD_MASK, "ortho": "orthorectify"}
 _ByStep = Mapping[str, Mapping[str, Value]]
 
@@ -82,6 +81,13 @@ class BaselineTile(Extensible, frozen=True, array_like=True):
     """Where two overlap, the product shows the higher. Of equal ones it may show either."""
 
 
+class Baseline(NamedTuple):
+    """What a capture is compared with, as in its `Step`."""
+
+    baseline_s: float | None
+    baseline_boxes: tuple[BaselineBox, ...] = ()
+
+
 class Terms(Extensible, frozen=True, kw_only=True):
     """The options of an order, besides its recipe and area. The fields are those of a job and its captures."""
 
@@ -107,7 +113,7 @@ class Terms(Extensible, frozen=True, kw_only=True):
     """Whether a small picture of each capture comes down at once."""
     own_captures: bool = False
     """Whether the parts of an order never share tiles with others, however crowded their place."""
-    baseline_tiles: Annotated[tuple[BaselineTile, ...], Meta(max_length=MAX_BASELINE_TILES)] = ()
+    baseline_tiles: Annotated[tuple[BaselineTile, ...], Meta(max_length=MAX_CAPTURES)] = ()
     """An earlier product's captures, if their times differ. `baseline_s` then holds only where there is none."""
     parameters: dict[str, dict[str, Value]] = {}
     """Values for the steps' parameters, by operation and name, such as `{"ships": {"contrast": 20}}`."""
@@ -129,8 +135,8 @@ class Terms(Extensible, frozen=True, kw_only=True):
         """Return these terms for a `change` that is measured from the product with these captures."""
         if not (times_s := {tile.time_s for tile in tiles}):
             raise InputError("that product's history does not say when it was captured; give a time instead")
-        if len(tiles) > MAX_BASELINE_TILES:
-            raise InputError(f"that product has over {MAX_BASELINE_TILES} captures; give a time instead")
+        if len(tiles) > MAX_CAPTURES:
+            raise InputError(f"that product has over {MAX_CAPTURES} captures; give a time instead")
         return replace(self.since_time(min(times_s)), baseline_tiles=tuple(tiles) if len(times_s) > 1 else ())
 
     def since_time(self, time_s: float) -> "Terms":
@@ -196,10 +202,10 @@ def job_over(tiles: Iterable["Tile"], recipe: str, terms: Terms, each_tile: Cont
         return Step(name, op, tuple(inputs), parameters=parameters.get(op, ()), pixel_m=pixel_m)
 
     tiles = list(tiles)
-    for number, (tile, baseline_s) in enumerate(zip(tiles, baselines_of(tiles, terms), strict=True)):
+    for number, (tile, baseline) in enumerate(zip(tiles, baselines_of(tiles, terms), strict=True)):
         size_mb = terms.tile_mb * round(tile.share, 12)
         steps.append(
-            replace(capture, id=f"cap{number}", size_mb=size_mb, baseline_s=baseline_s, **tile._asdict())
+            replace(capture, id=f"cap{number}", size_mb=size_mb, **baseline._asdict(), **tile._asdict())
         )
         for name, op in (*_FOR_EACH_TILE.items(), *((f"{op}-", op) for op in made.for_each_tile)):
             steps.append(step_of(f"{name}{number}", op, [steps[-1].id]))
@@ -212,13 +218,13 @@ def job_over(tiles: Iterable["Tile"], recipe: str, terms: Terms, each_tile: Cont
     return Job(key, tuple(steps), *given, preview=terms.preview)
 
 
-def baselines_of(tiles: Sequence["Tile"], terms: Terms) -> list[float | None]:
-    """Return the baseline of each tile of one job. Raise `InputError` if a tile's would be too far apart."""
+def baselines_of(tiles: Sequence["Tile"], terms: Terms) -> list[Baseline]:
+    """Return the baselines of each tile of one job. Raise `InputError` if some ground has two that are far apart."""
     if not terms.baseline_tiles:
-        return [terms.baseline_s] * len(tiles)
-    from overfly.orders.baselines import baselines_s  # loads GEOS, which most commands can do without
+        return [Baseline(terms.baseline_s)] * len(tiles)
+    from overfly.orders.baselines import baselines_over  # loads GEOS, which most commands can do without
 
-    return [terms.baseline_s if it is None else it for it in baselines_s(tiles, terms.baseline_tiles)]
+    return list(baselines_over(tiles, terms.baseline_tiles, terms.baseline_s))
 
 
 def new_key(recipe: str) -> str:

@@ -137,6 +137,7 @@ def _tasks(draft: Draft, revision: int, residual: ResidualPlan | None) -> dict[s
                 max_off_nadir_deg=step.max_off_nadir_deg,
                 shared_aim=placed.shared_aim,
                 before_baseline=step.before_baseline,
+                baseline_boxes=step.baseline_boxes,
             )
             if step.op == CAPTURE
             else None,

@@ -335,7 +335,16 @@ class Camera:
         view = self._sky.view(self._host.name, target.lat, target.lon, start_s)
         tilt_deg, azimuth_deg = round(view.off_nadir_deg, 2), round(view.azimuth_deg, 2)
         name, framing = self._host.name, (target.outline, target.baseline_s, target.before_baseline)
-        return Shot(name, target.lat, target.lon, start_s, tilt_deg, azimuth_deg, *framing)
+        return Shot(
+            name,
+            target.lat,
+            target.lon,
+            start_s,
+            tilt_deg,
+            azimuth_deg,
+            *framing,
+            baseline_boxes=target.baseline_boxes,
+        )
 
 
 class Processor:

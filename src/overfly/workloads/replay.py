@@ -47,7 +47,10 @@ def submission_of(record: JobRecord, job: Job, zero_s: float) -> Submission | No
 
 
 def _with_baselines_back(step: Step, by_s: float) -> Step:
-    return step if step.baseline_s is None else replace(step, baseline_s=step.baseline_s - by_s)
+    if step.baseline_s is None:
+        return step
+    boxes = tuple((*box[:4], box[4] - by_s) for box in step.baseline_boxes)
+    return replace(step, baseline_s=step.baseline_s - by_s, baseline_boxes=boxes)
 
 
 def with_windows_moved(line: Submission, by_s: float) -> Submission:

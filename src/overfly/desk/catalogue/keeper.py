@@ -2,11 +2,12 @@
 
 - A search waits until the index has every change from before it began, so it misses no product.
 - A product's item comes from a site that holds it. If none can read it just now, it is listed as a *sketch*, with the
-  place and time that its job's history gives, and is completed later.
+  place and time that its delivery gives, and is completed later.
 - So is a product whose item has an error. No product keeps another out of the index.
 """
 
 import asyncio
+import math
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -20,12 +21,14 @@ from overfly.aio.waiting import in_time
 from overfly.desk.catalogue.index import INDEX_ERRORS, Index, Item, Listing, Search, facts_of, is_damage
 from overfly.desk.desk import Desk
 from overfly.desk.failures import OnBug, contained
+from overfly.ground.records.captures import with_inputs
+from overfly.imaging.camera import Framed
 from overfly.imaging.change_bands import VEGETATION_CHANGE
 from overfly.imaging.footprints import footprint
 from overfly.imaging.raster import NEAR_INFRARED, NO_INFRARED
-from overfly.model.errors import Unavailable
+from overfly.model.errors import InputError, Unavailable
 from overfly.model.jobs.history import JobHistory
-from overfly.model.jobs.job import CAPTURE, MOSAIC, Job, JobRecord
+from overfly.model.jobs.job import MOSAIC, Job, JobRecord
 from overfly.model.timeouts import CALL_WALL_S, HUNG_WALL_S, SILENT_WALL_S, STUCK_WALL_S
 from overfly.orders.geojson import bbox_of
 from overfly.orders.recipes import collection_of, makers_of
@@ -126,12 +129,10 @@ class CatalogueKeeper:
                     suppress(TimeoutError),
                 ):
                     item = await in_time(self._ground.item(key), patience_wall_s)
-                    return self._checked(
-                        record, history, passed_on, item or self._sketch(record, history), is_sketch=False
-                    )
-                return self._checked(
-                    record, history, passed_on, self._sketch(record, history), is_sketch=True
-                )
+                    item = item or await self._sketch(record, history)
+                    return self._checked(record, history, passed_on, item, is_sketch=False)
+                item = await self._sketch(record, history)
+                return self._checked(record, history, passed_on, item, is_sketch=True)
         return None
 
     async def _passed_on(self, job: Job) -> set[str] | None:
@@ -161,25 +162,26 @@ class CatalogueKeeper:
         facts_of(listing)  # Within the index, its error would undo the whole batch.
         return listing
 
-    def _sketch(self, record: JobRecord, history: JobHistory | None) -> Item:
-        """Unless its history has all its captures, it is of anywhere and any time until its delivery.
+    async def _captures(self, record: JobRecord, history: JobHistory | None) -> list[tuple[Framed, float]]:
+        """Return the ground and the times of a product's captures, or nothing unless all of them can be told."""
+        if record.delivery and record.delivery.captures:
+            return [(it, it.time_s) for it in record.delivery.captures]
+        try:
+            planned = await with_inputs(history, self._ground.history) if history else None
+        except InputError:
+            return []
+        tasks = ((planned.job.step[task.step], task) for task in planned.tasks) if planned else ()
+        return [(step, at_s) for step, task in tasks for at_s in (task.start_s, task.end_s)]
 
-        So no search misses it.
-        """
-        is_known = history is not None and not history.job.product_steps
-        captures = [task for task in history.tasks if task.op == CAPTURE] if history and is_known else []
-        times_s = [at_s for task in captures for at_s in (task.start_s, task.end_s)] or [
-            0,
-            record.ended_s or 0,
-        ]
+    async def _sketch(self, record: JobRecord, history: JobHistory | None) -> Item:
+        """If its captures are lost, it is of anywhere and any time until its delivery, so that no search misses it."""
+        captures = await self._captures(record, history)
+        times_s = [time_s for _, time_s in captures] or [0, record.ended_s or 0]
         start, end = (
-            f"{self._ground.fleet.date_of(pick(times_s)):%Y-%m-%dT%H:%M:%SZ}" for pick in (min, max)
+            f"{self._ground.fleet.date_of(time_s):%Y-%m-%dT%H:%M:%SZ}"
+            for time_s in (min(times_s), math.ceil(max(times_s)))
         )
-        geometry = (
-            footprint([it for it in history.job.steps if it.op == CAPTURE])
-            if history and is_known
-            else _ANYWHERE
-        )
+        geometry = footprint([ground for ground, _ in captures]) if captures else _ANYWHERE
         return {
             "type": "Feature",
             "stac_version": "1.1.0",

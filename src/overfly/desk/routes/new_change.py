@@ -17,8 +17,8 @@ from overfly.desk.desk import Desk
 from overfly.desk.routes import requests
 from overfly.imaging.new_change import NewChange
 from overfly.model.errors import NotFound, Refused, Unavailable
-from overfly.model.jobs.job import CAPTURE
 from overfly.model.jobs.job_format import GEOTIFF
+from overfly.orders.baselines import tiles_in
 from overfly.orders.order import Order, Part
 
 MAX_PRODUCT_BYTES = 256_000_000
@@ -82,7 +82,7 @@ async def _looks_before(desk: Desk, order: Order, index: int) -> list[Part]:
 async def _captured(desk: Desk, period: Order, part: Part) -> datetime:
     """Return when a part's product was first captured. For one that has none, that is when its period opened."""
     history = await desk.ground.history(part.job) if part.status == "delivered" else None
-    times_s = [task.start_s for task in history.tasks if task.op == CAPTURE] if history else []
+    times_s = [tile.time_s for tile in tiles_in(history)] if history else []
     return desk.ground.fleet.epoch + timedelta(seconds=min(times_s)) if times_s else period.created
 
 

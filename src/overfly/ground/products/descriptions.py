@@ -10,8 +10,10 @@ import msgspec
 
 from overfly.ground.network.calls import UNSURE
 from overfly.ground.products.parts import parts_of
+from overfly.imaging.camera import window_of
 from overfly.imaging.product import HEAD_BYTES, describe
 from overfly.imaging.provenance import Provenance
+from overfly.model.jobs.captures import MAX_CAPTURES, Capture
 from overfly.model.jobs.job import Answer, Delivery
 
 UNREADABLE = 409
@@ -29,6 +31,22 @@ class Description(msgspec.Struct, frozen=True):
     def of(cls, head: bytes, delivery: Delivery) -> "Description":
         """Read it from a product, or from the first parts of a large one."""
         return cls(describe(head), delivery.parts.size_bytes if delivery.parts else len(head))
+
+
+def captures_in(head: bytes) -> tuple[Capture, ...]:
+    """Return the captures that a product's first parts state, or none if they are too many or cannot be read.
+
+    Its maker may have been taken over. Every site must come to the same answer, so only `MemoryError` is raised.
+    """
+    try:
+        if len(shots := describe(head).shots) > MAX_CAPTURES:
+            return ()
+        stated = [(it.lat, it.lon, it.time_s, window_of(it).bbox if it.outline else None) for it in shots]
+        return msgspec.convert(stated, tuple[Capture, ...])
+    except MemoryError:
+        raise
+    except Exception:
+        return ()
 
 
 class Descriptions:

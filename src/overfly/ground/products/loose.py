@@ -9,7 +9,9 @@ from dataclasses import dataclass, field
 
 from overfly.dtn.index import Held
 from overfly.dtn.store import Store
+from overfly.ground.products.descriptions import captures_in
 from overfly.ground.products.parts import is_same, output_of
+from overfly.imaging.product import HEAD_BYTES
 from overfly.model.fleets.fleet import Settings
 from overfly.model.future import spawn
 from overfly.model.jobs.job import Delivery, Parts
@@ -91,8 +93,8 @@ class LoosePieces:
         return known if known and known.pieces.issuperset(pieces.values()) else None
 
     async def _add_up(self, first: Held, sum_: _Sum) -> None:
-        """Read the pieces, a part in each turn of the loop. This is where a product gets its number of parts."""
-        label, digest, size_bytes = first.piece, hashlib.sha256(), 0
+        """Read the pieces, a part in each turn of the loop. This is where a product gets its parts and its captures."""
+        label, digest, size_bytes, head = first.piece, hashlib.sha256(), 0, b""
         output, is_large = label.output, label.is_large(self._settings)
         for piece in range(label.count) if is_large else [None]:
             if piece:
@@ -103,9 +105,12 @@ class LoosePieces:
                 return
             digest.update(data)
             size_bytes += len(data)
+            head += data[: HEAD_BYTES - len(head)]
         parts = Parts(label.count, size_bytes) if is_large else None
         sum_.delivery = Delivery(
-            output.step, label.lineage, digest.hexdigest(), label.output_mb, parts, era=output.era
+            *(output.step, label.lineage, digest.hexdigest(), label.output_mb, parts),
+            era=output.era,
+            captures=captures_in(head),
         )
         if sum_.was_slow:
             self._on_summed(output.job)

@@ -1,12 +1,15 @@
-"""Finds where and when a product was captured, also if it was made of other jobs' products.
+"""Finds where and when the captures of a product were planned, also if it was made of other jobs' products.
+
+That serves where the delivery lists none: those from before data format 11, and those of very many captures.
 
 Only thinned histories are used. They are kept for ever, so no deletion or expiry changes the answer.
 The answer has no input's key, since the caller may see the product without seeing the jobs behind it.
 """
 
+from collections.abc import Awaitable, Callable
+
 from msgspec.structs import replace
 
-from overfly.ground.records.registry import Expired, Registry
 from overfly.model.errors import InputError
 from overfly.model.jobs.history import JobHistory
 from overfly.model.jobs.job import Job
@@ -15,7 +18,9 @@ MAX_INPUTS = 512
 """How many `product` steps are followed for one answer."""
 
 
-async def with_inputs(history: JobHistory, registry: Registry) -> JobHistory:
+async def with_inputs(
+    history: JobHistory, history_of: Callable[[str], Awaitable[JobHistory | None]]
+) -> JobHistory:
     """Return the thinned history, with the captures behind each `product` step in its place.
 
     Raise `InputError` unless all of them can be told.
@@ -26,9 +31,7 @@ async def with_inputs(history: JobHistory, registry: Registry) -> JobHistory:
     for read in inputs:  # It grows by the inputs' own inputs.
         if len(inputs) > MAX_INPUTS:
             raise InputError(f"that product was made of over {MAX_INPUTS} others; give a time instead")
-        found = await registry.history(read.job)
-        found = found.history if isinstance(found, Expired) else found
-        source = found.thinned() if isinstance(found, JobHistory) else None
+        source = found.thinned() if (found := await history_of(read.job)) else None
         if source is None or source.record.job_id != read.source or not source.job.steps:
             raise InputError("the history of one of its inputs is lost; give a time instead")
         for task in source.tasks:

@@ -254,7 +254,12 @@ class JobService:
     async def captures(self, key: str, who: Principal) -> JobHistory | Answer:
         """Return where and when a job's product was captured, by that job or by those whose products it has read."""
         history = await self.history(key, who, or_captures=True)
-        return history if isinstance(history, Answer) else await with_inputs(history, self._registry)
+        return history if isinstance(history, Answer) else await with_inputs(history, self._ended_history)
+
+    async def _ended_history(self, key: str) -> JobHistory | None:
+        found = await self._registry.history(key)
+        found = found.history if isinstance(found, Expired) else found
+        return found if isinstance(found, JobHistory) else None
 
     @answered
     async def list_jobs(self, query: Query, who: Principal) -> Page | Answer:

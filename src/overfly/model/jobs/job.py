@@ -12,6 +12,7 @@ from overfly.model.codec import Extensible
 from overfly.model.identity import FIRST_ERA, Era, JobId
 from overfly.model.inputs.fields import Latitude, Longitude
 from overfly.model.inputs.parameters import Parameters
+from overfly.model.jobs.captures import BaselineBox, Capture
 from overfly.model.operations.latency import Part
 
 CAPTURE = "capture"
@@ -37,7 +38,6 @@ IfCloudy = Literal["fail", "deliver_best"]
 Outline = tuple[tuple[tuple[float, float], ...], ...]
 """An area, as rings of (longitude, latitude). A ring within another is a hole in it."""
 Ring = Annotated[tuple[tuple[Longitude, Latitude], ...], Meta(min_length=3)]
-PastTime = Annotated[float, Meta(ge=-1e10, le=1e10)]
 
 
 def beside(lon: float, other_lon: float) -> float:
@@ -82,6 +82,8 @@ class Step(Extensible, frozen=True, omit_defaults=True, gc=False):
     """The box around a `product` step's captures, and their ground in square degrees. Admission fills this in."""
     captured_mb: float = 0.0
     """If a `product` step reads a shared tile, the size of that one's capture. Admission fills this in too."""
+    baseline_boxes: tuple[BaselineBox, ...] = ()
+    """The ground of a capture that `change` compares with another time than `baseline_s`. A later box lies on top."""
 
     @property
     def source(self) -> JobId:
@@ -176,6 +178,11 @@ class Delivery(Extensible, frozen=True, omit_defaults=True):
     """The sites to which it was delivered, if its key did not choose them. It belongs at them while they are up."""
     era: Era = FIRST_ERA
     """The era in which the product's job was admitted."""
+    captures: tuple[Capture, ...] = ()
+    """Where and when the product says that it was captured, in the order in which it lays them on each other.
+
+    They outlast the product and its job's history. There are none before data format 11, or past `MAX_CAPTURES`.
+    """
 
     @property
     def part_count(self) -> int:

@@ -30,6 +30,7 @@ from overfly.model.inputs.fields import (
     suggestion,
 )
 from overfly.model.inputs.parameters import arguments_of, parameters_of
+from overfly.model.jobs.captures import MAX_CAPTURES, BaselineBox, PastTime
 from overfly.model.jobs.job import (
     CAPTURE,
     CLOUD_MASK,
@@ -39,7 +40,6 @@ from overfly.model.jobs.job import (
     IfCloudy,
     Job,
     Outline,
-    PastTime,
     Ring,
     Start,
     Step,
@@ -63,6 +63,7 @@ MIN_OUTLINE_DEG, OUTLINE_REACH_DEG = 0.00015, 0.1
 """The least width and height of an outline, and how far it may lie from its tile's centre, in degrees of latitude."""
 GEOTIFF, GEOJSON = "image/tiff", "application/geo+json"
 _RINGS = "a list of rings, each a list of three or more positions: [longitude, latitude]"
+_BOXES = f"a list of up to {MAX_CAPTURES} boxes, each [west, south, east, north, time_s]"
 _NAME = f"printable text of 1 to {MAX_NAME_CHARS} characters"
 _Name = Annotated[str, Meta(description=_NAME)]
 _WINDOW = 'two times with their zones, such as ["2027-01-04T09:00:00Z", "2027-01-04T12:00:00Z"]'
@@ -143,6 +144,8 @@ class _CaptureJson(Table, frozen=True):
     """The mission time, which may be negative, with which `change` compares this capture."""
     before_baseline: bool = False
     """Whether `change` goes back from `baseline_s` by a month or a scene, as it otherwise does from the capture."""
+    baseline_boxes: Annotated[tuple[BaselineBox, ...], Meta(max_length=MAX_CAPTURES, description=_BOXES)] = ()
+    """Ground that is compared with another time, as `[west, south, east, north, time_s]`. A later box lies on top."""
     satellite: Annotated[str, Meta(max_length=200)] = ""
     """The only satellite that may take it. Without this, any may."""
     inputs: Annotated[tuple[object, ...], Meta(description="left out")] = ()
@@ -153,6 +156,10 @@ class _CaptureJson(Table, frozen=True):
             raise ValueError("a capture takes no `inputs`; remove them")
         if self.outline:
             check_outline(self.outline, self.lat, self.lon)
+        if self.baseline_boxes and (self.baseline_s is None or self.before_baseline):
+            raise ValueError("`baseline_boxes` need a `baseline_s` for the rest, and no `before_baseline`")
+        if any(south > north for _, south, _, north, _ in self.baseline_boxes):
+            raise ValueError(f"`baseline_boxes` has a south that is north of its north; give {_BOXES}")
 
 
 def check_outline(outline: Outline, lat: float, lon: float) -> None:
@@ -315,10 +322,14 @@ def has_fingerprint(job: Job, stored: str) -> bool:
     """Return whether `job` is the one of which a record has this fingerprint.
 
     Records last for ever, and in those of data format 7 each capture of a `change` has an empty list of earlier looks.
+    Before format 11 the same order had no `baseline_boxes`.
     """
     if _hashed(form := _form_to_hash(job)) == stored:
         return True
-    for step in (step for step in form["steps"] if step["op"] == CAPTURE):
+    captures = [step for step in form["steps"] if step["op"] == CAPTURE]
+    if [step for step in captures if step.pop("baseline_boxes", None)] and _hashed(form) == stored:
+        return True
+    for step in captures:
         step["earlier"] = {"looks": []} | ({"first_s": step["baseline_s"]} if "baseline_s" in step else {})
     return _hashed(form) == stored
 
@@ -558,6 +569,7 @@ def _step_to_json(step: Step) -> dict[str, object]:
     numbers = {name: float(value) for name in names if (value := getattr(step, name)) is not None}
     window = {"window": [time.isoformat() for time in step.window]} if step.window else {}
     optional = {"outline": rings, "before_baseline": step.before_baseline, "satellite": step.satellite}
+    optional["baseline_boxes"] = [[number + 0.0 for number in box] for box in step.baseline_boxes]
     given = {name: value for name, value in optional.items() if value}
     return {"id": step.id, "op": step.op, **numbers, **window, **given}
 

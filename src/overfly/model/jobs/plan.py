@@ -14,6 +14,7 @@ from overfly.model.fleets.contact import BrokenContact
 from overfly.model.fleets.fleet import GROUND, Fleet
 from overfly.model.identity import FIRST_ERA, Era, JobId, first_revision
 from overfly.model.inputs.parameters import Parameters
+from overfly.model.jobs.captures import BaselineBox
 from overfly.model.jobs.job import Job, Outline
 from overfly.model.jobs.refusals import Obstacle, Refusal
 from overfly.model.jobs.sources import Source
@@ -99,6 +100,7 @@ class Target(Extensible, frozen=True, array_like=True, gc=False):
     """Where the camera points, if the capture has joined an exposure that another job booked."""
     also_unused: Unread | None = None
     before_baseline: bool = False
+    baseline_boxes: tuple[BaselineBox, ...] = ()
 
     @property
     def aim(self) -> Point:

@@ -18,7 +18,10 @@ async def refusal_unplanned(job: Job, fleet: Fleet, start_s: float, clock: Clock
     """Return why a job that starts at `start_s` cannot be served whatever capacity there is, or None."""
     for step in job.steps:
         first_s = max(start_s, step.window_s(fleet.epoch)[0])
-        if step.baseline_s is not None and step.baseline_s > first_s:
+        if (
+            step.baseline_s is not None
+            and max([step.baseline_s, *(it[-1] for it in step.baseline_boxes)]) > first_s
+        ):
             first = fleet.epoch + timedelta(seconds=int(first_s))
             return Refusal(LateBaseline(step.id, first, first_s))
     try:

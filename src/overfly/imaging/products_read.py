@@ -8,6 +8,7 @@ import io
 import math
 import re
 
+import numpy as np
 from msgspec.structs import replace
 
 from overfly.imaging.camera import window_of
@@ -60,6 +61,13 @@ def making_of_product(data: bytes) -> Making | None:
     """Return how the output of a `product` step was made, if it is a rectified tile."""
     tile = _taken(data)[2].tile
     return tile.making if tile else None
+
+
+def content_bytes(data: bytes) -> int:
+    """Return the size of a step's input or output. That of a product leaves out its overviews and its padding."""
+    if not is_product(data) or (about := _taken(data)[2]).is_detections:
+        return len(data)
+    return about.width * about.height * len(about.bands) * np.dtype(about.data_type).itemsize
 
 
 def read_product(data: bytes, *, with_quality: bool = False) -> Result:

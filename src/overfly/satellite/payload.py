@@ -13,10 +13,12 @@ from functools import partial
 from typing import Protocol
 
 from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 
 from overfly.dtn.rations import MEMORY_SHARE
 from overfly.dtn.store import Store
 from overfly.imaging.imager import Imager
+from overfly.imaging.products_read import content_bytes
 from overfly.imaging.raster import Shot
 from overfly.model.errors import OverflyError
 from overfly.model.events.data import Captured, Computed
@@ -392,6 +394,14 @@ class Processor:
         asked = task.parameters, task.pixel_m
         call = StepCall(task.output, task.op, inputs, input_mb, product, execution.start_s, booked_s, *asked)
         execution.step = step = self._host.computer.start(call)
+        plug_in, is_overdue = None if task.op in hardware.BUILT_IN_OPS else step.plug_in, False
+
+        def note_if_overdue() -> None:
+            nonlocal is_overdue
+            is_overdue = plug_in is not None and not plug_in.done
+
+        if plug_in is not None:
+            step.ended.when_done(note_if_overdue)
 
         def finish() -> None:
             try:
@@ -402,6 +412,11 @@ class Processor:
             self._owner.measured(
                 StepMeasurement.of(task.op, self._ops[task.op], input_mb, step.took_s(), size_mb)
             )
+            if plug_in is not None and not execution.stalled:
+                took_s = self._host.now() - execution.start_s if is_overdue else step.took_s()
+                real_mb = input_mb * content_bytes(data) / sum(map(content_bytes, inputs))
+                real = StepMeasurement.of(task.op, self._ops[task.op], input_mb, took_s, real_mb)
+                self._owner.measured(replace(real, is_of_plug_in=True))
             if not self._owner.passes_cloud_limit(task, inputs[0]):
                 return
             attempts = {source.step: source.attempt for source in task.inputs}

@@ -7,6 +7,8 @@ learns as fast as they come. Until an op or a kind of link has a few of its own,
 import math
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from overfly.model.codec import Extensible
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.operations.performance import (
@@ -50,11 +52,15 @@ class PerformanceEstimator(Extensible):
     step_time: dict[str, Moments] = {}
     output_size: dict[str, Moments] = {}
     link_rate: dict[str, Moments] = {}
+    plug_in_time: dict[str, Moments] = {}
+    plug_in_size: dict[str, Moments] = {}
+    """These two are for operators. A plug-in holds no processor past its slot and no room past its declared size, so
+    plans have no use for them."""
 
     def add(self, steps: Iterable[StepMeasurement], links: Iterable[LinkMeasurement], memory: int) -> None:
         for step in steps:
-            _add(self.step_time, step.op, step.time, memory)
-            _add(self.output_size, step.op, step.size, memory)
+            _add(self.plug_in_time if step.is_of_plug_in else self.step_time, step.op, step.time, memory)
+            _add(self.plug_in_size if step.is_of_plug_in else self.output_size, step.op, step.size, memory)
         for link in links:
             _add(self.link_rate, link.kind, link.rate, memory)
 
@@ -70,6 +76,12 @@ class PerformanceEstimator(Extensible):
             {kind: _factor(self.link_rate, kind) for kind in _LINK_KINDS},
         )
 
+    def observed(self, op: str) -> tuple[Factor, Factor]:
+        """Return the factors of an op's time and size that operators see. A plug-in's are its own from the first."""
+        if op in self.plug_in_time:
+            return _as_factor(self.plug_in_time[op]), _as_factor(self.plug_in_size[op])
+        return _factor(self.step_time, op), _factor(self.output_size, op)
+
 
 def _add(moments: dict[str, Moments], name: str, value: float, memory: int) -> None:
     value = min(max(value, _LEAST_MEAN), MOST_FACTOR)
@@ -80,5 +92,9 @@ def _add(moments: dict[str, Moments], name: str, value: float, memory: int) -> N
 def _factor(moments: dict[str, Moments], name: str) -> Factor:
     own = moments.get(name) or Moments()
     best = own if own.samples >= _OWN_SAMPLES else moments.get(_ALL, own)
-    mean, deviation = round(best.mean, _DIGITS), round(math.sqrt(best.variance), _DIGITS)
-    return Factor(max(mean, _LEAST_MEAN), deviation, own.samples)
+    return replace(_as_factor(best), samples=own.samples)
+
+
+def _as_factor(moments: Moments) -> Factor:
+    mean, deviation = round(moments.mean, _DIGITS), round(math.sqrt(moments.variance), _DIGITS)
+    return Factor(max(mean, _LEAST_MEAN), deviation, moments.samples)

@@ -23,6 +23,8 @@ class StepMeasurement(Extensible, frozen=True, array_like=True):
     op: str
     time: float
     size: float
+    is_of_plug_in: bool = False
+    """Whether it is what a plug-in really took and returned, and not what the step took of the modelled hardware."""
 
     @classmethod
     def of(cls, op: str, cost: OpCost, input_mb: float, took_s: float, size_mb: float) -> "StepMeasurement":

@@ -110,7 +110,7 @@ class Learning:
         """Yield each figure's key, its declared and its observed value, and the factor that relates them."""
         fleet, performance = self._state.fleet, self._estimator.performance(self._state.fleet)
         for op, cost in fleet.ops.items():
-            time, size = performance.step_time[op], performance.output_size[op]
+            time, size = self._estimator.observed(op)
             yield f"op.{op}.mb_per_s", cost.mb_per_s, cost.mb_per_s / time.mean, time
             yield f"op.{op}.output_ratio", cost.output_ratio, cost.output_ratio * size.mean, size
         for key, mbps, rate in (

@@ -38,4 +38,6 @@ Once such a product was removed, it had no times at all. And removing any produc
 **Left.** Where cloud has left a hole in the upper of two overlapping tiles, the lower one shows, and that strip has the other's time.
 The captures of a merged or joined product count as one layer, so a tile takes the earliest of all that it touches. A backup has no history of a removed product that is not yet archived.
 
+The last two, and the planned times, were [mended later](since-took-the-planned-times.md).
+
 **Tests.** `imaging/test_change_since.py`, `simulation/test_since_merged.py`, `test_a_baseline_is_never_read_from_the_product_which_may_go`, `test_the_parts_of_an_order_since_a_product_have_its_tiles_times_or_are_refused`, and the one above.

@@ -15,7 +15,7 @@ from aetcd import rpc
 from overfly.model.errors import Unavailable
 from overfly.model.timeouts import BEAT_WALL_S, POLL_WALL_S, SILENT_WALL_S
 from overfly.runtime.etcd.labels import CLIENT, LOG_KEY, label_of, peer_url, site_tag, socket_name
-from overfly.runtime.etcd.rules import Change, MemberEntry
+from overfly.runtime.etcd.rules import Change, MemberEntry, Membership
 
 _OPTIONS = (
     ("grpc.enable_http_proxy", 0),
@@ -29,6 +29,8 @@ _OPTIONS = (
 # With this metadata, an etcd that has no leader refuses a call at once, before proposing anything to Raft.
 _NEEDS_LEADER = (("hasleader", "true"),)
 _NO_LEADER = "etcdserver: no leader", "raft proposal dropped"
+_MARK_TTL_S = 9_000_000_000
+"""A mark is a lease, since that changes no revision. This is the longest that etcd allows, about 285 years."""
 
 _Answer = TypeVar("_Answer")
 
@@ -45,6 +47,7 @@ class Client:
         self._kv = stubs.KVStub(self._channel)
         self._watch = stubs.WatchStub(self._channel)
         self._cluster = stubs.ClusterStub(self._channel)
+        self._leases = stubs.LeaseStub(self._channel)
         self._maintenance = stubs.MaintenanceStub(self._channel)
         self.led_term = 0
         """The latest of Raft's terms in which the local member has been seen to have a leader."""
@@ -129,10 +132,25 @@ class Client:
             answer.cancel()
             answer.add_done_callback(lambda ended: ended.cancelled() or ended.exception())
 
-    async def members(self) -> tuple[MemberEntry, ...]:
-        """Return etcd's current members. An entry in the log comes first, so that the list is not stale."""
+    async def membership(self) -> Membership:
+        """Return etcd's current members. An entry in the log comes first, so that they are not stale."""
         await self.agreed_revision(SILENT_WALL_S)
-        return await self.known_members()
+        return await self.known_membership()
+
+    async def known_membership(self) -> Membership:
+        """The marks are read first, since one is revoked only after its member has gone."""
+        reply = await _call(self._leases.LeaseLeases, rpc.LeaseLeasesRequest(), SILENT_WALL_S)
+        marks, members = {lease.ID for lease in reply.leases}, await self.known_members()
+        return Membership(members, tuple(member for member in members if _mark_of(member) in marks))
+
+    async def mark_as_leaving(self, member: MemberEntry) -> None:
+        request = rpc.LeaseGrantRequest(ID=_mark_of(member), TTL=_MARK_TTL_S)
+        await _call(self._leases.LeaseGrant, request, SILENT_WALL_S)
+
+    async def revoke_mark(self, gone: MemberEntry) -> None:
+        """Drop the mark of a member that has been removed. One that is left behind does no harm."""
+        with suppress(Unavailable):
+            await _call(self._leases.LeaseRevoke, rpc.LeaseRevokeRequest(ID=_mark_of(gone)), SILENT_WALL_S)
 
     async def known_members(self) -> tuple[MemberEntry, ...]:
         """Return etcd's members as the local member knows them, which may be out of date."""
@@ -154,6 +172,11 @@ class Client:
             "remove": (cluster.MemberRemove, rpc.MemberRemoveRequest(ID=member.member_id)),
         }[change.verb]
         await _call(method, request, SILENT_WALL_S)
+
+
+def _mark_of(member: MemberEntry) -> int:
+    """A member's id has 64 bits, and that of a lease must be positive with as many."""
+    return member.member_id >> 1 or 1
 
 
 async def _call(method: Any, request: object, timeout_s: float) -> Any:

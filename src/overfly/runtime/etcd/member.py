@@ -605,34 +605,48 @@ class Member:
             # A change can fail, say if a learner has fallen behind again. The next check retries it.
             with suppress(Unavailable):
                 async with self._leading:
-                    await self._mend(client, members)
+                    await self._mend(client)
                 await incarnation.compact([member.label for member in self._status.members if member.learner])
 
-    async def _mend(self, client: Client, members: tuple[MemberEntry, ...]) -> None:
+    async def _mend(self, client: Client) -> None:
         """Add, promote and remove etcd members until every reachable site has a voter.
 
         Only the leader's site does this.
         """
-        while change := rules.next_change(members, self._statuses, len(self._sites), self._tries):
+
+        def change_for(seen: rules.Membership) -> rules.Change | None:
+            return rules.next_change(
+                seen.members, self._statuses, len(self._sites), self._tries, seen.leaving
+            )
+
+        seen = await client.known_membership()
+        while change := change_for(seen):
             # Refresh the site's status and then the membership, and go on only if they still call for the same change.
             await self._exchange.ask({change.member.site} & self._exchange.statuses.keys())
             if (
                 not (await client.role())[1]
-                or await client.members() != members
-                or rules.next_change(members, self._statuses, len(self._sites), self._tries) != change
+                or await client.membership() != seen
+                or change_for(seen) != change
             ):
                 return
+            if change.verb == "remove" and change.member not in seen.leaving:
+                await client.mark_as_leaving(change.member)
+                seen = await client.membership()
+                if change.member not in seen.leaving or change_for(seen) != change:
+                    return
             await client.change(change)
             if change.verb == "add":
                 self._tries[change.member.site] += 1
             elif change.verb == "promote":
                 del self._tries[change.member.site]
             self._log(EtcdMembership(change=change.verb, site=change.member.site))
-            members = await client.members()
-            self._status = replace(self._status, members=members)
+            seen = await client.membership()
+            self._status = replace(self._status, members=seen.members)
+            if change.verb == "remove":
+                await client.revoke_mark(change.member)
             status = self._exchange.statuses.get(change.member.site)
             if change.verb == "remove" and status is not None and status.bad_snapshot:
-                await self._hand_over(client, members)
+                await self._hand_over(client, seen.members)
 
     async def _hand_over(self, client: Client, members: tuple[MemberEntry, ...]) -> None:
         """Transfer etcd's leadership to another member, after a joining site could not use this leader's database.

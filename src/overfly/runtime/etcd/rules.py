@@ -49,16 +49,16 @@ never forgets, so:
    most sites took part in. A newer log that does not is *foreign*, from another cluster's disk. The records then
    count as lost, and if an operator accepts that, the newest of the other logs wins.
 
-Rule 2 has one gap: etcd cannot make a removal conditional. Only the leader's site removes members, right after a
-linearizable read of the membership, and it hands the lead to no other site meanwhile. If it were frozen between the
-read and the removal, and woke during another site's join, it could leave one voter too few. That would last for the
-tenth of a second until the sites notice and stop answering.
+etcd cannot make a removal conditional, and a site may be frozen for any time before its request goes out. So rule 2
+counts only the voters that *stay*. A site first marks a member in etcd as *leaving*, for good. It then reads the marks,
+and the membership after them, and removes a voter only if `min_voters` stay. Of all who do so, the last to read has
+seen every other's mark, so enough voters are left whenever the removals arrive.
 
 To Raft, standing down looks like a crash, which is always safe. Its timing affects only how soon service resumes.
 """
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from enum import Enum
 from typing import Literal, NamedTuple
 
@@ -141,6 +141,12 @@ class MemberStatus(Extensible, frozen=True):
 
 Statuses = Mapping[str, MemberStatus]
 """The status of this site and of every site that answers, by name."""
+
+
+class Membership(NamedTuple):
+    members: tuple[MemberEntry, ...]
+    leaving: tuple[MemberEntry, ...]
+    """Those of them that some site has marked, and may remove at any time."""
 
 
 class Change(Struct, frozen=True):
@@ -311,12 +317,17 @@ def outlook(me: str, statuses: Statuses, sites: int) -> Literal["fine", "doubtfu
 
 
 def next_change(
-    members: Sequence[MemberEntry], statuses: Statuses, sites: int, tries: Mapping[str, int] | None = None
+    members: Sequence[MemberEntry],
+    statuses: Statuses,
+    sites: int,
+    tries: Mapping[str, int] | None = None,
+    leaving: Collection[MemberEntry] = (),
 ) -> Change | None:
     """Return the next membership change needed to give every reachable site a voter, or None if none is due now.
 
     Voters that their sites have replaced are removed first, down to `min_voters`. That way the quorum survives even if
     a newly promoted member dies. A silent site keeps one voter, and no more: it has two if it died as it was promoted.
+    The members that are marked as `leaving` do not count towards that number, and go before any other.
 
     etcd allows only one learner at a time, and a site that can never catch up must not keep the others from being it.
     `tries` says how often each site has been added since it was last promoted. Those with the fewest go first, and a
@@ -328,9 +339,13 @@ def next_change(
         s for s, status in statuses.items() if status.phase is Phase.JOINING and status.label not in taken
     ]
     first = min(waiting, key=lambda site: (tried[site], site), default=None)
-    voters = Counter(member.site for member in members if not member.learner)
-    if count_voters(members) > min_voters(sites):
-        for member in members:
+    staying = [member for member in members if member not in leaving]
+    for member in leaving:
+        if member.learner or count_voters(staying) >= min_voters(sites):
+            return Change("remove", member)
+    voters = Counter(member.site for member in staying if not member.learner)
+    if count_voters(staying) > min_voters(sites):
+        for member in staying:
             status = statuses.get(member.site)
             is_surplus = voters[member.site] > 1 if status is None else status.label != member.label
             if is_surplus and not member.learner:

@@ -1,5 +1,6 @@
 """A product that its owner deletes, or that expires, is gone at every site for good, and its key stays taken."""
 
+import math
 from functools import partialmethod
 from pathlib import Path
 from typing import Any
@@ -9,7 +10,8 @@ import pytest
 from overfly.ground.products.parts import products_in
 from overfly.ground.records import removals
 from overfly.ground.records.archive import Segment, unpack
-from overfly.ground.records.schema import HEAD, SEGMENT, TOMBSTONE, head_of
+from overfly.ground.records.schema import HEAD, SEGMENT, TOMBSTONE, UNLOGGED, head_of
+from overfly.model import codec
 from overfly.model.calls.audit_log import TrailQuery
 from overfly.model.calls.listing import Query
 from overfly.model.calls.principal import FIRST_OPERATOR, Principal
@@ -306,3 +308,18 @@ def test_what_a_station_keeps_of_a_failed_job_is_removed_though_it_was_away_then
         stage.leader(), "product", "a"
     ).code == 409
     assert not stage.all("failure", kind="internal_error")
+
+
+def test_a_product_does_not_expire_until_its_delivery_has_been_logged(tmp_path: Path) -> None:
+    """The marker is put back as a leader leaves it that dies between the commit and the event."""
+    stage = Stage(tmp_path, chain())
+    until_archived(stage)
+    stage.run(2 * HOUR_S)  # The end of the job's plan deletes the marker too.
+    records = core(stage).host.records
+    result(stage, records.commit({}, {UNLOGGED + "a": codec.encode(math.inf)}))
+    keep(stage, HOUR / 60)
+    stage.run(2 * HOUR_S)
+    assert len(holders(stage)) >= 2 and stage.ask(stage.leader(), "product", "a").code == 200
+    result(stage, spawn(stage.ground_control.sequencer.writer.mark_logged("a")))
+    stage.run(2 * HOUR_S)
+    assert_gone(stage, "expired")

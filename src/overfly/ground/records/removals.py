@@ -7,7 +7,7 @@ A deletion writes a *tombstone*: the job's record once more, with `removed` set.
 The tombstone follows it through the stream of changes, into the archive and into backups, and is as safe as it is.
 
 No write removes a product that a job under way reads: see `sequencer/sources.py`. A deletion is turned down, and the
-horizon spares it at least until it is needed no more.
+horizon spares it at least until it is needed no more. Nor does the horizon pass a delivery that has yet to be logged.
 
 A site logs `removal_asked` before it writes, so the logs explain every removal, even if the site dies just after.
 """
@@ -30,6 +30,7 @@ from overfly.ground.records.schema import (
     NEEDED,
     NEEDS,
     TOMBSTONE,
+    UNLOGGED,
     decode_record,
     encode,
     head_of,
@@ -148,7 +149,10 @@ class Removals:
             if not before.spared:
                 return
             after = before
-        needed = await self._needed() if needs else frozenset()
+        else:
+            logged_s = await self._logged_until_s()
+            after = before.merged(Horizon(min(due.products_s, logged_s), min(due.jobs_s, logged_s)))
+        needed = await self._keys_in(NEEDED) if needs else frozenset()
         after = replace(after, spared=await self._to_spare(needed, before.spared, after, due))
         if after != before:
             host.log(RemovalAsked(before_s=after.products_s))
@@ -156,9 +160,14 @@ class Removals:
             if await self._commit({HEAD: head, EXPIRY: policy, NEEDS: needs}, {HEAD: encode(moved)}):
                 host.log(Expired(after.products_s, after.jobs_s, moved.era, sorted(after.spared)))
 
-    async def _needed(self) -> frozenset[str]:
-        entries = read_all(self._host.records, NEEDED, 1000)
-        return frozenset([entry.key.removeprefix(NEEDED) async for entry in entries])
+    async def _logged_until_s(self) -> float:
+        """Return the end of the earliest job whose delivery may not be in the event log yet, or infinity."""
+        records = await self._registry.records(sorted(await self._keys_in(UNLOGGED)))
+        return min((it.ended_s for it in records if it and it.ended_s is not None), default=math.inf)
+
+    async def _keys_in(self, prefix: str) -> frozenset[str]:
+        entries = read_all(self._host.records, prefix, 1000)
+        return frozenset([entry.key.removeprefix(prefix) async for entry in entries])
 
     async def _to_spare(
         self, needed: frozenset[str], spared: frozenset[str], horizon: Horizon, due: Horizon

@@ -4,9 +4,16 @@ from pathlib import Path
 
 import pytest
 
+from overfly.dtn.store import is_intact
+from overfly.ground.network.line import Backhaul
+from overfly.ground.network.line_queue import Crossing
+from overfly.ground.network.messages import LinePiece, Slot, decode
 from overfly.model.fleets import fleet
-from overfly.model.ports import PARTS, PRODUCTS, SPOOLS
+from overfly.model.ports import PARTS, PIECES, PRODUCTS, SPOOLS
+from overfly.simulation.terrestrial import Terrestrial
 from tests.simulation.stage import Stage, chain, job
+from tests.simulation.test_bad_reads import flip
+from tests.simulation.test_ground_processing import two_tiles
 from tests.simulation.test_readiness import until_ready
 
 
@@ -77,3 +84,28 @@ def test_a_stand_in_that_restarts_deletes_the_copy_that_it_had_not_finished(tmp_
     stage.run(6000)
     assert holders_of(stage, PARTS) == {first, second}
     stage.keeps_every_promise()
+
+
+def test_a_piece_that_has_gone_bad_at_a_station_is_given_up_before_it_crosses_a_line(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage, carry, struck = Stage(tmp_path, two_tiles(), shape="ground"), Backhaul.carry, list[str]()
+
+    def strike_and_carry(line: Backhaul, crossing: Crossing, *slot: Slot | None) -> None:
+        if crossing.bundle and not struck:
+            machine = next(it for it in stage.world.machines.values() if getattr(it.core, "line", 0) is line)
+            piece = crossing.bundle.piece
+            flip(machine.disk, PIECES, machine.core.store.pieces(piece.output)[piece.index].key)
+            struck.append(machine.name)
+        carry(line, crossing, *slot)
+
+    def tell_only_good_bytes(network: Terrestrial, sender: str, station: str, encoded: bytes) -> None:
+        if isinstance(message := decode(encoded), LinePiece):
+            assert is_intact(message.piece, message.data)
+        tell(network, sender, station, encoded)
+
+    tell = Terrestrial.tell
+    monkeypatch.setattr(Backhaul, "carry", strike_and_carry)
+    monkeypatch.setattr(Terrestrial, "tell", tell_only_good_bytes)
+    stage.until("delivered")
+    assert [event["node"] for event in stage.all("released", why="corrupt")] == struck != []

@@ -301,8 +301,12 @@ class ComputingStation(StationCore, Worker):
             self.tell(peer, msg.LineSignal(self.host.name, bundle))
 
     def _send_piece(self, peer: str, bundle: DataBundle) -> None:
-        described = bundle.piece, bundle.source_route, bundle.loaded().data, bundle.sequence
-        self.tell(peer, msg.LinePiece(self.host.name, *described, self.host.now()))
+        """A large piece is read only now. It is checked here, since no refusal would tell that it has gone bad."""
+        held = self.store.pieces(bundle.piece.output).get(bundle.piece.index)
+        data = bundle.data if bundle.read is None else self.store.read(held) if held else None
+        if data is not None:
+            described = bundle.piece, bundle.source_route, data, bundle.sequence
+            self.tell(peer, msg.LinePiece(self.host.name, *described, self.host.now()))
 
     def _has_just_crossed(self, came: msg.LinePiece) -> bool:
         """A repeated message has had no time on the line, and might bring back a piece that has been released."""

@@ -38,6 +38,8 @@ class Assignment:
     """The attempts that this satellite will never run."""
     launched: set[Transfer] = field(default_factory=set)
     """The transfers that have been handed to custody."""
+    released: set[tuple[Output, int]] = field(default_factory=set)
+    """The pieces that have been deleted on ground control's order, by output and number."""
     to_send: dict[Output, list[Transfer]] = field(default_factory=dict)
     """The transfers that are waiting for their pieces, by output."""
     send_by_s: float = math.inf
@@ -120,10 +122,14 @@ class Assignment:
 
     def backing(self, now_s: float) -> tuple[Holding, ...]:
         """Return the pieces of those of them that a repair has left out, and which ground control may not know of."""
-        planned, pieces = self.command.transfers if self.command else (), dict[Output, set[int]]()
-        for transfer in (t for t in self.under_way(now_s) if t not in planned):
-            pieces.setdefault(transfer.output, set()).update(transfer.pieces)
-        return tuple(Holding(output, tuple(sorted(pieces[output]))) for output in sorted(pieces))
+        planned = self.command.transfers if self.command else ()
+        return _holdings((t.output, i) for t in self.under_way(now_s) if t not in planned for i in t.pieces)
+
+    def handed_over(self) -> tuple[Holding, ...]:
+        """As in `Report.handed_over`."""
+        planned = self.command.transfers if self.command and self.released else ()
+        sent = ((t.output, i) for t in planned if t in self.launched for i in t.pieces)
+        return _holdings(self.released.intersection(sent))
 
     def report(self, job: str, now_s: float) -> Report:
         """Return what this alone tells of the job. The store and the units have the rest."""
@@ -142,6 +148,7 @@ class Assignment:
             oversize_mb=self.oversize_mb.copy(),
             cut_short_s=self.cut_short_s.copy(),
             backing=self.backing(now_s),
+            handed_over=self.handed_over(),
             seal=command.seal if command else b"",
             era=command.era if command else FIRST_ERA,
         )
@@ -196,3 +203,10 @@ class Assignment:
         ran = {task.output.step for task in self.tasks if task.output in self.made or task == ending}
         readers = self.command.readers.get(output.step)
         return readers is not None and ran >= set(readers)
+
+
+def _holdings(pieces: Iterable[tuple[Output, int]]) -> tuple[Holding, ...]:
+    numbers = dict[Output, set[int]]()
+    for output, number in pieces:
+        numbers.setdefault(output, set()).add(number)
+    return tuple(Holding(output, tuple(sorted(numbers[output]))) for output in sorted(numbers))

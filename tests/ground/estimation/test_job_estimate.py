@@ -298,3 +298,14 @@ def test_a_failed_contact_says_nothing_against_one_that_the_piece_had_only_been_
     second = Detour(CAPTURE, 0, MERGER, 0, 400, None, (STATION, MERGER, RELAY), 0, is_late=False)
     ground.hears(RELAY, detours=(second,))
     assert (ground.telemetry.failed, ground.telemetry.missed) == ({MERGER, RELAY}, {STATION, MERGER, RELAY})
+
+
+@pytest.mark.parametrize("is_handed_over", [True, False])
+def test_a_new_leader_takes_an_input_for_lost_only_if_it_was_not_handed_over(is_handed_over: bool) -> None:
+    ground, sent = Estimator(), (Holding(CAPTURE, PLAN.transfers[0].pieces),)
+    ground.at(900)
+    telemetry, report = ground.report(CAMERA, runs=(Run(CAPTURE, PLAN.tasks[0].end_s),))
+    ground.telemetry.add(telemetry, replace(report, handed_over=sent if is_handed_over else ()))
+    assert ground.estimate().is_delayed != is_handed_over
+    ground.hears(MERGER)
+    assert ground.estimate().is_delayed, "the reader's own word counts as soon as it has come"

@@ -37,6 +37,8 @@ class SatelliteReport(NamedTuple):
     """The pieces that it must keep, since relays count on them."""
     strays: frozenset[tuple[Output, int]] = frozenset()
     """The pieces of which it keeps only some fragments."""
+    handed_over: frozenset[tuple[Output, int]] = frozenset()
+    """The pieces that it has sent as planned, and then deleted on an order."""
 
 
 @dataclass(slots=True)
@@ -109,6 +111,7 @@ class JobTelemetry:
             {(s.output, s.piece): s.arrival_s for s in report.sending},
             _pieces_in(report.backing),
             _pieces_in(report.strays),
+            _pieces_in(report.handed_over),
         )
         self.ends_s.update((run.output, run.end_s) for run in report.runs)
         self.made.update(run.output for run in report.runs if run.end_s <= telemetry.at_s)

@@ -295,6 +295,7 @@ class Timetable:
                 # A broken route down does not explain why nobody has reported making the product either.
                 self.breaks.append(Unconfirmed(output))
             return
+        is_supplied = is_supplied or self._is_handed_over(transfer)
         if not is_supplied or not self._holders.freed(destination, output).isdisjoint(transfer.pieces):
             return
         detours = self._telemetry.detours
@@ -314,6 +315,19 @@ class Timetable:
             self.breaks.append(NeverCame(transfer))
         elif len(on_route) == len(transfer.pieces):
             self.transfers.append(transfer)
+
+    def _is_handed_over(self, transfer: Transfer) -> bool:
+        """Return whether a transfer's source lacks pieces only since it has sent them, to a satellite that is unheard.
+
+        Once that satellite has reported, its own word says what it has made of them.
+        """
+        reports, output = self._telemetry.satellites, transfer.output
+        if (report := reports.get(transfer.source)) is None or not report.handed_over:
+            return False
+        if transfer.destination in reports or self._fleet.is_on_ground(transfer.destination):
+            return False
+        kept = self._holders.pieces(transfer.source, output)
+        return all(piece in kept or (output, piece) in report.handed_over for piece in transfer.pieces)
 
     def _needed_s(self, transfer: Transfer) -> float:
         """Return when the plan first needs a transfer's pieces at their destination.

@@ -318,6 +318,11 @@ class Report(Extensible, frozen=True, array_like=True):
     """That of the command. Each output has its own, since a forgotten job's pieces may lie beside this one's."""
     strays: tuple[Holding, ...] = ()
     """The pieces of which it keeps some fragments, but not all."""
+    handed_over: tuple[Holding, ...] = ()
+    """The pieces that it has sent by a transfer of its command, and has since deleted on ground control's order.
+
+    A new leader does not know of that order, and would otherwise take them for lost before they left.
+    """
 
 
 class MissedContact(Extensible, frozen=True, array_like=True):

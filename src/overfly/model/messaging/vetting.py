@@ -171,7 +171,7 @@ def check_telemetry(fleet: Fleet, telemetry: Telemetry, now_s: float) -> None:
 def _check_report(fleet: Fleet, report: Report, now_s: float) -> None:
     require(is_name(report.job), "a job has no valid name")
     require(0 <= report.revision < 2**63 and 0 <= report.era < 2**63, "a number is out of range")
-    for holding in (*report.held, *report.backing, *report.strays):
+    for holding in (*report.held, *report.backing, *report.strays, *report.handed_over):
         check_holding(holding)
     for detour in report.detours:
         _check_detour(fleet, detour, now_s)

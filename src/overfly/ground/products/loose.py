@@ -1,6 +1,7 @@
 """Reads a product from the *loose* pieces in a site's store, as they are until it has been delivered.
 
 Any station can send pieces in a product's name, so they are vouched for only once they have been summed.
+Bytes can go bad while a product waits for its second site, so a sum vouches for them only while it is recent.
 """
 
 import hashlib
@@ -17,6 +18,10 @@ from overfly.model.future import spawn
 from overfly.model.jobs.job import Delivery, Parts
 from overfly.model.jobs.plan import Output
 from overfly.model.ports import Clock, next_turn
+from overfly.model.timeouts import CALL_WALL_S, PATIENCE_WALL_S
+
+_RESTS_PER_READING = 10
+"""A large product is read again after so many times as long as its reading took, or after `CALL_WALL_S` if longer."""
 
 
 @dataclass(eq=False)
@@ -27,6 +32,9 @@ class _Sum:
     is_running: bool = False
     """Whether it is waiting for a turn of the loop."""
     was_slow: bool = False
+    ended_s: float = 0
+    rest_s: float = 0
+    """For how long after its end the pieces are not read again, if it was slow."""
 
 
 @dataclass(eq=False)
@@ -43,11 +51,11 @@ class LoosePieces:
     def whole(self, output: Output) -> Delivery | None:
         """Return the product that all the pieces of `output` make, or None if any is missing or still being read.
 
-        They are read afresh, unless that takes more than one turn of the loop.
+        They are read afresh, unless that takes more than one turn of the loop. Their last sum then counts for a while.
         """
         known = self._sum_of(output)
         if known is not None and (known.is_running or (known.was_slow and known.delivery)):
-            return known.delivery if self._store.label(output) else None
+            return self._recent(output, known) if self._store.label(output) else None
         if self._store.label(output) is None:
             return None
         pieces = self._store.pieces(output)
@@ -55,6 +63,16 @@ class LoosePieces:
         self._sums[pieces[0]] = begun = _Sum(set(pieces.values()))
         spawn(self._add_up(pieces[0], begun))
         return begun.delivery
+
+    def _recent(self, output: Output, known: _Sum) -> Delivery | None:
+        """Return the product of a slow sum, unless that is too old. Begin to make it again if that is due.
+
+        A sum outlasts its rest, so that it does not lapse between two reports, or while the next is being made.
+        """
+        age_s = self._clock.now() - known.ended_s
+        if not known.is_running and age_s > known.rest_s:
+            spawn(self._add_up(self._store.pieces(output)[0], known))
+        return known.delivery if age_s <= max(2 * known.rest_s, PATIENCE_WALL_S * self._clock.speed) else None
 
     def make(self, key: str, delivery: Delivery) -> bool:
         """Return whether the pieces that are here are known to be those of the product."""
@@ -95,13 +113,14 @@ class LoosePieces:
     async def _add_up(self, first: Held, sum_: _Sum) -> None:
         """Read the pieces, a part in each turn of the loop. This is where a product gets its parts and its captures."""
         label, digest, size_bytes, head = first.piece, hashlib.sha256(), 0, b""
-        output, is_large = label.output, label.is_large(self._settings)
+        output, is_large, began_s = label.output, label.is_large(self._settings), self._clock.now()
         for piece in range(label.count) if is_large else [None]:
             if piece:
                 sum_.is_running = sum_.was_slow = True
                 await next_turn(self._clock)
                 sum_.is_running = False
             if (data := self._read(output, piece)) is None:
+                sum_.delivery = None
                 return
             digest.update(data)
             size_bytes += len(data)
@@ -112,5 +131,7 @@ class LoosePieces:
             era=output.era,
             captures=captures_in(head),
         )
+        sum_.ended_s = self._clock.now()
+        sum_.rest_s = max(CALL_WALL_S * self._clock.speed, _RESTS_PER_READING * (sum_.ended_s - began_s))
         if sum_.was_slow:
             self._on_summed(output.job)

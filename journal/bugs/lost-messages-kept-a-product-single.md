@@ -10,6 +10,6 @@
 
 **Fix.** A census repeats its question, and a count is answered each time. The time that a try has taken counts towards its pause. Sending the bytes again at each repeat was rejected: on a slow network they may still be on their way, and repeats would choke it.
 
-**Left.** Each loss of the bytes still costs 270 s at speed 120, so about seven in a row would break the promise.
+**A second fix.** Each loss of the bytes still cost 270 s at speed 120, so about seven in a row broke the promise. A holder now answers a repeated request by saying that the bytes have left. If none come in the next heartbeat's time, they are asked for anew, up to five times in one call, and the reply to any request counts. Long messages have a connection of their own, so that answer can overtake bytes that are slow to begin, which are then sent twice. The test loses them fourteen times.
 
 **Test.** `test_lost_replies.py`. The seed itself drifts with the fix, and so proves nothing.

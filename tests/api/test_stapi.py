@@ -442,3 +442,26 @@ def test_a_client_s_wait_does_not_shorten_an_order_s_dates(site: Site) -> None:
 
     site._stage.run(4 * 3600)
     assert uvloop.run(ask()) == 201
+
+
+def test_an_orders_captures_may_be_taken_only_within_its_dates(site: Site) -> None:
+    assert uvloop.run(site.order("k", 24, 72)) == 201
+    history = site.history("k", FIRST_OPERATOR).result()
+    [(from_s, until_s)] = {it.window_s(site.fleet.epoch) for it in history.job.steps if it.op == "capture"}
+    assert 24 * 3600 <= from_s < until_s == 72 * 3600
+
+
+def test_an_order_that_was_admitted_without_a_window_is_still_a_repeat(
+    site: Site, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def ask() -> None:
+        with monkeypatch.context() as older:
+            older.setattr(Job, "with_window", lambda job, _: job)
+            assert await site.order("k", 24, 72) == 201
+        assert not any(step.window for step in site.history("k", FIRST_OPERATOR).result().job.steps)
+        assert await site.order("k", 24, 72) == 201
+        # Ground control knows it too, should the site not find it.
+        monkeypatch.setattr("overfly.api.stapi.orders._is_repeat", lambda *_: False)
+        assert [await site.order("k", 24, until_h) for until_h in (72, 96)] == [201, 409]
+
+    uvloop.run(ask())

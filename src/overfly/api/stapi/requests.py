@@ -124,7 +124,12 @@ def starts_s(job: Job, service: JobService, from_s: float, until_s: float) -> It
 
 
 def timed(job: Job, service: JobService, start_s: float, until_s: float) -> dict[str, object]:
-    """Return the JSON form of `job`, with the times that make it start at `start_s` and be due at `until_s`."""
+    """Return the JSON form of `job`, with the times that make it start at `start_s` and be due at `until_s`.
+
+    Its captures get those as their window, since a repair may otherwise go past the deadline.
+    """
+    opens, closes = (service.fleet.epoch + timedelta(seconds=time_s) for time_s in (start_s, until_s))
+    job = job.with_window((opens, closes))
     now_s = service.now()
     not_before_s = max(start_s - now_s, 0)
     # If the time has run out since the order came, the job is refused, and is not invalid.

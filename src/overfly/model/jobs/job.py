@@ -7,6 +7,7 @@ from functools import cached_property
 from typing import Annotated, Literal
 
 from msgspec import UNSET, Meta, Struct, UnsetType
+from msgspec.structs import replace
 
 from overfly.model.codec import Extensible
 from overfly.model.identity import FIRST_ERA, Era, JobId
@@ -107,11 +108,16 @@ class Job(Extensible, frozen=True, dict=True):
     start: Start = "now"
     if_cloudy: IfCloudy = "fail"
     dates_s: tuple[float, float] | UnsetType = UNSET
-    """The `datetime` of a STAPI order. Its `not_before_s` and `deadline_s` follow from that anew at each try."""
+    """The `datetime` of a STAPI order. Its `not_before_s`, `deadline_s` and windows follow from that at each try."""
     preview: bool = False
     """Whether a small picture of each capture comes down at once."""
     sites: tuple[str, ...] = ()
     """The control sites at which the product is wanted, since the jobs that read it are to run there."""
+
+    def with_window(self, window: tuple[datetime, datetime] | None) -> "Job":
+        """Return the job with this window for each of its captures."""
+        steps = (replace(step, window=window) if step.op == CAPTURE else step for step in self.steps)
+        return replace(self, steps=tuple(steps))
 
     @cached_property
     def step(self) -> dict[str, Step]:

@@ -335,6 +335,7 @@ def has_fingerprint(job: Job, stored: str) -> bool:
 
 
 def _form_to_hash(job: Job) -> dict[str, Any]:
+    job = job.with_window(None) if job.dates_s else job
     steps = tuple(sorted(job.steps, key=lambda step: step.id))
     if not job.product_steps:
         steps = tuple(msgspec.structs.replace(it, pixel_m=None) if it.pixel_m else it for it in steps)

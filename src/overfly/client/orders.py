@@ -9,7 +9,7 @@ from contextlib import suppress
 from datetime import datetime
 from os import PathLike
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import httpx
 import msgspec
@@ -18,7 +18,7 @@ from msgspec.structs import asdict
 from overfly.client.connection import AnyPath, decoded, query_string, segment_of
 from overfly.client.products import PRODUCT_SUFFIXES, Files, ProductCalls, files_for, write_whole
 from overfly.client.vrt import VRT_SIGN, vrt_of
-from overfly.model.errors import Gone, InputError, NoAnswer
+from overfly.model.errors import Gone, InputError, NoAnswer, NotRunning
 from overfly.model.inputs.own_files import is_foreign
 from overfly.model.jobs.job_format import product_file
 from overfly.model.timeouts import HUNG_WALL_S
@@ -46,6 +46,17 @@ _ORDERS, _STANDING, _WEBHOOKS, _DESTINATIONS = (
     "/v1/webhooks",
     "/v1/webhook-destinations",
 )
+
+
+class PartsUnread(NoAnswer):
+    """No site could send some parts of an order. The others have been downloaded."""
+
+    def __init__(self, unread: dict[str, NoAnswer], results: dict[str, Any]) -> None:
+        super().__init__(
+            f"the other parts were downloaded, but not {', '.join(unread)}: {next(iter(unread.values()))}"
+        )
+        self.unread, self.results = unread, results
+        """By their jobs' keys: why each of those parts was not sent, and the others' files or `Gone`."""
 
 
 class OrderCalls(ProductCalls):
@@ -139,15 +150,30 @@ class OrderCalls(ProductCalls):
         return [files for files in results if not isinstance(files, Gone)]
 
     def download_parts(self, parts: Iterable[Part], folder: AnyPath) -> dict[str, Files | Gone]:
-        """Download the delivered ones of `parts`. Return each one's files, or why it has none, by its job's key."""
-        results, keys = dict[str, Files | Gone](), [part.job for part in parts if part.status == "delivered"]
+        """Download the delivered ones of `parts`. Return each one's files, or why it has none, by its job's key.
+
+        If no site can send a part, the others are downloaded before `NoAnswer` is raised.
+        """
+        keys = [part.job for part in parts if part.status == "delivered"]
         if len(keys) > 1 and Path(folder).suffix in PRODUCT_SUFFIXES:
             raise InputError(f"{folder}: is one file, and there are {len(keys)} parts; name a folder")
+        return self._fetch_each(keys, lambda key: self.download(key, folder))
+
+    def _fetch_each(self, keys: Iterable[str], fetch: Callable[[str], T]) -> dict[str, T | Gone]:
+        """Fetch something of each job, so that none keeps the others back."""
+        results, unread = dict[str, T | Gone](), dict[str, NoAnswer]()
         for key in keys:
             try:
-                results[key] = self.download(key, folder)
+                results[key] = fetch(key)
             except Gone as gone:
                 results[key] = gone
+            except NotRunning:
+                raise
+            except NoAnswer as error:
+                self.status(key)  # If the fleet answers nothing, the next part would only wait as long.
+                unread[key] = error
+        if unread:
+            raise PartsUnread(unread, results)
         return results
 
     def download_picture(
@@ -156,15 +182,22 @@ class OrderCalls(ProductCalls):
         """Write one picture of an order in parts, and return its file. Return None if it has no two parts to show.
 
         That is the product of the order's `joined` job, or else a VRT of the parts. Those are then downloaded too,
-        unless `parts` names their files in the folder.
+        unless `parts` names their files in the folder. It also shows the parts that only the folder still has.
         """
         folder, name = place_for(order, folder), f"{order.key}.joined"
         if order.joined and order.joined.status == "delivered":
-            with suppress(Gone):
+            with suppress(Gone, NoAnswer):
                 return self.download(order.joined.job, files_for(name, folder).product).product
-        parts = (
-            [files.product for files in self.download_order(order.key, folder)] if parts is None else parts
+        if parts is None:
+            parts = [files.product for files in self.download_order(order.key, folder)]
+        paths = {part.job: folder / product_file(part.job) for part in order.parts}
+        fetched = set(parts)
+        kept = (
+            path
+            for key, path in paths.items()
+            if path not in fetched and path.with_suffix(".json").exists() and self._is_product(key, path)
         )
+        parts = sorted([*parts, *kept])
         if len(parts) < 2 or (vrt := vrt_of(parts)) is None:
             return None
         if is_foreign(path := (folder / product_file(name)).with_suffix(".vrt"), VRT_SIGN):
@@ -179,17 +212,16 @@ class OrderCalls(ProductCalls):
         """
         if Path(folder).suffix in PRODUCT_SUFFIXES:
             raise InputError(f"{folder}: is one file; name a folder")
-        paths = []
-        for number, part in enumerate(self.order_status(key).parts, 1):
-            if part.status == "delivered":
-                path, target = (
-                    files_for(f"{part.job}.new", folder).product,
-                    f"{_at(_ORDERS, key)}/parts/{number}/new",
-                )
-                with suppress(Gone):
-                    write_whole(path, self._call("GET", target, read_s=2 * HUNG_WALL_S).content)
-                    paths.append(path)
-        return paths
+        parts = enumerate(self.order_status(key).parts, 1)
+        numbers = {part.job: number for number, part in parts if part.status == "delivered"}
+
+        def fetch(job: str) -> Path:
+            path = files_for(f"{job}.new", folder).product
+            target = f"{_at(_ORDERS, key)}/parts/{numbers[job]}/new"
+            write_whole(path, self._call("GET", target, read_s=2 * HUNG_WALL_S).content)
+            return path
+
+        return [path for path in self._fetch_each(numbers, fetch).values() if not isinstance(path, Gone)]
 
     def cancel_order(self, key: str) -> Order:
         """Cancel every part that has not ended. Raises `Refused` if the order has already ended in another way."""

@@ -139,6 +139,11 @@ class ProductCalls(JobCalls):
         with self._fetched(key, Path(path)) as fetched:
             return fetched.replace(path)
 
+    def _is_product(self, key: str, path: Path) -> bool:
+        """Return whether `path` holds the product of job `key`, which the fleet may have no longer."""
+        delivery = self.status(key).delivery if path.is_file() else None
+        return delivery is not None and _sha256(path) == delivery.sha256
+
     @contextmanager
     def _fetched(self, key: str, path: Path) -> Iterator[Path]:
         """Yield a file that holds the product of job `key`: `path` if that has it already, or else one beside it."""

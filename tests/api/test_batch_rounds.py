@@ -1,0 +1,125 @@
+"""When the client sends the jobs of a batch again, before a site that is only a function and a clock that it sets."""
+
+import json
+from collections.abc import Callable, Iterator
+from types import SimpleNamespace
+from typing import Any
+
+import httpx
+import pytest
+from msgspec.structs import replace
+
+from overfly.client import Client, batches
+from overfly.model.calls.batch import BatchAnswer
+from overfly.model.jobs.job import ErrorBody, JobRecord
+
+NO_ROOM = ErrorBody("no room", refused=True, may_pass=True)
+OVER_SHARE = replace(NO_ROOM, reason="over the share", limit="fair_share")
+TOO_LATE = replace(NO_ROOM, reason="its deadline has passed while it waited")
+OFFER = replace(NO_ROOM, earliest_deadline_s=900)
+Decide = Callable[[dict[str, Any], float], ErrorBody | None]
+
+
+class Fleet(Client):
+    """It takes a second to `decide` a job, given how long that has waited. A job is under way for a minute."""
+
+    def __init__(self, monkeypatch: pytest.MonkeyPatch) -> None:
+        super().__init__(["http://127.0.0.1:1", "http://127.0.0.1:2"], "secret")
+        self.now_s, self.admitted = 0.0, list[JobRecord]()
+        self.decide: Decide = lambda *_: None
+        monkeypatch.setattr(batches, "time", SimpleNamespace(monotonic=lambda: self.now_s, sleep=self.sleep))
+
+    def sleep(self, seconds: float) -> None:
+        self.now_s += seconds
+        assert self.now_s < 10_000, "the batch never ends"
+
+    def admit(self, key: str, wait_s: float = 0) -> JobRecord:
+        start_s = self.now_s + wait_s
+        job = JobRecord(key, "accepted", "", "routine", start_s, 0, start_s + 60, submitted_s=self.now_s)
+        self.admitted.append(job)
+        return job
+
+    def jobs(self, *_: object) -> Iterator[JobRecord]:
+        return (job for job in self.admitted if job.expected_s > self.now_s)
+
+    def _answers(self, lines: list[bytes], first_s: float) -> Iterator[BatchAnswer]:
+        for number, job in enumerate(map(json.loads, lines), 1):
+            self.sleep(1)
+            error = self.decide(job, self.now_s - first_s)
+            record = None if error else self.admit(job["key"])
+            yield BatchAnswer(number, 409 if error else 201, job["key"], record, error)
+
+    def errors(self, count: int, **how: bool) -> list[ErrorBody | None]:
+        jobs = [{"key": f"j{number}", "deadline_s": 100} for number in range(count)]
+        return [it.error for it in sorted(self.submit_all(jobs, **how), key=lambda it: it.line)]
+
+
+@pytest.fixture
+def fleet(monkeypatch: pytest.MonkeyPatch) -> Iterator[Fleet]:
+    with Fleet(monkeypatch) as fleet:
+        yield fleet
+
+
+def test_a_paced_job_does_not_count_the_time_behind_the_rest_of_its_file(fleet: Fleet) -> None:
+    final = replace(TOO_LATE, may_pass=False)
+    fleet.decide = lambda job, waited_s: final if waited_s > job["deadline_s"] else None
+    assert fleet.errors(300, paced=True) == [None] * 300
+
+
+@pytest.mark.parametrize("refusal", [NO_ROOM, replace(NO_ROOM, limit="jobs")])
+def test_a_paced_job_waits_for_what_its_senders_jobs_will_free(fleet: Fleet, refusal: ErrorBody) -> None:
+    fleet.admit("from another file")
+    fleet.decide = lambda *_: refusal if any(fleet.jobs()) else None
+    assert fleet.errors(10, paced=True) == [None] * 10
+
+
+def test_a_held_job_outlasts_a_time_that_does_not_suit_it(fleet: Fleet) -> None:
+    answers = [None, NO_ROOM, ErrorBody("no overflight", refused=True), None]
+    fleet.decide = lambda *_: answers.pop(0)
+    assert fleet.errors(2, paced=True) == [None, None]
+
+
+def test_a_paced_job_is_refused_once_no_earlier_job_is_left_to_wait_for(fleet: Fleet) -> None:
+    def decide(job: dict[str, Any], _: float) -> ErrorBody | None:
+        if fleet.now_s > 30:
+            fleet.admit(f"a later one at {fleet.now_s}")
+        return None if job["key"] == "j0" else NO_ROOM
+
+    fleet.admit("next week's", 7 * 86_400)
+    fleet.decide = decide
+    assert fleet.errors(9, paced=True) == [None, *[NO_ROOM] * 8] and fleet.now_s > 60
+
+
+def test_a_paced_job_does_not_wait_for_a_pause_to_end(fleet: Fleet) -> None:
+    fleet.admit("earlier")
+    fleet.decide = lambda *_: replace(NO_ROOM, limit="paused")
+    assert all(fleet.errors(1, paced=True)) and fleet.now_s == 1
+
+
+@pytest.mark.parametrize("answers", [[OFFER, TOO_LATE], [TOO_LATE, TOO_LATE, OFFER]])
+def test_an_offer_is_taken_though_the_job_still_counts_from_its_batch(
+    fleet: Fleet, answers: list[ErrorBody]
+) -> None:
+    left = iter(answers)
+    fleet.decide = lambda job, _: None if job["deadline_s"] == 900 else next(left)
+    assert fleet.errors(1, accept_offers=True) == [None]
+
+
+@pytest.mark.parametrize(("paced", "error"), [(True, None), (False, OVER_SHARE)])
+def test_a_job_that_has_taken_an_offer_may_meet_the_fair_share(
+    fleet: Fleet, paced: bool, error: ErrorBody | None
+) -> None:
+    fleet.decide = lambda job, _: (
+        OFFER if job["deadline_s"] < 900 else OVER_SHARE if fleet.now_s < 50 else None
+    )
+    assert fleet.errors(1, paced=paced, accept_offers=True) == [error]
+
+
+def test_a_connection_that_breaks_after_a_long_wait_is_followed_by_another(fleet: Fleet) -> None:
+    def decide(*_: object) -> None:
+        if fleet.now_s < 100:
+            fleet.sleep(100)
+            raise httpx.ReadError("the site was killed")
+
+    fleet.decide = decide
+    assert fleet.errors(2) == [None, None]

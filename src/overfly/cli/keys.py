@@ -3,6 +3,7 @@
 `overfly order` makes a job or an order in parts, by the area, so each of these takes the key of either.
 """
 
+import shlex
 from collections.abc import Callable
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
@@ -40,10 +41,21 @@ def job_or_order(client: "Client", key: str, of_job: Callable[[], T], of_order: 
         except NotFound:
             if isinstance(no_job, Forbidden):
                 raise no_job from None
-            raise NotFound(
-                f"there is no job and no order with the key {key!r}; it was never admitted"
-            ) from None
+            raise _not_found(client, key) from None
     return of_order(order)
+
+
+def _not_found(client: "Client", key: str) -> NotFound:
+    neither = f"there is no job and no order with the key {key!r}"
+    try:
+        standing = client.standing_order(key)
+    except (NotFound, Forbidden):
+        return NotFound(f"{neither}; it was never admitted")
+    return NotFound(
+        f"{neither}, but there is a standing order, which is {standing.status}; "
+        f"`overfly orders list --standing {shlex.quote(key)}` shows its periods, "
+        f"and `overfly standing cancel {shlex.quote(key)}` ends it"
+    )
 
 
 def status(

@@ -68,6 +68,22 @@ def test_a_reader_waits_for_an_object_store_that_is_down_and_names_it(tmp_path: 
     assert (figures["delivered"], figures["late"]) == (3, 1)
 
 
+@pytest.mark.parametrize("kind", ["isolate", "pause", "reboot"])
+def test_a_reader_that_waits_for_sites_out_of_reach_names_them(tmp_path: Path, kind: Any) -> None:
+    stage = Reading(tmp_path, reader("west", deadline_s=1800), at_s=ARCHIVED_S)
+    stage.run(ARCHIVED_S - 600)
+    holders = stage.record("west").delivery.sites
+    if kind == "isolate":
+        stage.isolate(*holders, for_s=3000)
+    else:
+        stage.strike(kind, *holders, for_s=3000)
+    stage.run(2900)
+    named = [set(it["about"]) for it in stage.all("failure", jobs=["joined"])]
+    assert named and all(about >= set(holders) for about in named)
+    figures = stage.keeps_every_promise().figures
+    assert (figures["delivered"], figures["late"]) == (3, 1)
+
+
 def test_a_fault_that_sets_a_source_back_is_a_cause_for_its_reader_and_for_that_ones_reader(
     tmp_path: Path,
 ) -> None:

@@ -74,6 +74,13 @@ class Supplies:
         has_captures = any(task.target for task in live.plan.tasks)
         return not has_captures and any(source.lacks_plan for source in self.late(live))
 
+    def holders_out_of_reach(self, live: LiveJob) -> set[str]:
+        """Return the sites of each delivered product that is overdue at its taker, and whose sites are all down."""
+        now_s, made = self._state.now_s, self._telemetry.made
+        overdue = [it for task, it in self._takings(live) if task.start_s < now_s and task.output not in made]
+        down = self._state.down().keys() if overdue else set()
+        return {site for it in overdue if it.is_delivered and down >= set(it.sites) for site in it.sites}
+
     def held_up_by_store(self, live: LiveJob) -> list[str]:
         """Return the keys of the sources of which a site says that it waits for the object store."""
         reports = self._telemetry.satellites
@@ -83,15 +90,19 @@ class Supplies:
             if task.node in reports and task.output in reports[task.node].behind
         ]
 
-    def waits_for_store(self, live: LiveJob) -> bool:
-        """Return whether a site says that the object store holds an input up, and no new plan could mend anything.
+    def waits_for_input(self, live: LiveJob) -> bool:
+        """Return whether the object store or sites that are down hold an input up, and no new plan could mend anything.
 
         It could if the job has captures of its own, or if one of its stations has had a fault since its last plan.
+        Sites that are down cost one new plan, with which they are named.
         """
+        holders, latest = self.holders_out_of_reach(live), live.revisions[-1]
+        # This site counts as troubled beside any that it does not hear.
+        named = {*holders, self._state.site} if holders and holders.issubset(latest.about) else set()
         return (
-            bool(self.held_up_by_store(live))
+            bool(named or self.held_up_by_store(live))
             and not any(task.target for task in live.plan.tasks)
-            and not self._state.troubled_since(frozenset(live.relied_on), live.revisions[-1].at_s)
+            and not self._state.troubled_since(frozenset(live.relied_on), latest.at_s) - named
         )
 
     def _takings(self, live: LiveJob) -> Iterator[tuple[Task, Source]]:

@@ -399,10 +399,12 @@ class ComputingSite(SiteCore, ComputingStation):
         super().__init__(host, fleet, contacts)
         self._taker = Taker(
             host,
+            fleet.settings,
             self.registry,
             self.products,
             fleet.policy.stations.taking_s,
             self._taken,
+            self.failed,
             self.report_lateness,
         )
         self._sources: dict[str, JobId] = {}

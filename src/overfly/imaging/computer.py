@@ -4,15 +4,18 @@ A step's output is computed when the step starts, so that the computation overla
 computed at the end, each step would finish late, and the delays would add up along a chain of steps.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from overfly.imaging.imager import Imager
+from overfly.model.errors import OverflyError
 from overfly.model.fleets.almanac import Almanac
 from overfly.model.fleets.fleet import Fleet, OpCost
 from overfly.model.fleets.variation import Variation
-from overfly.model.future import Future
+from overfly.model.future import Future, spawn
 from overfly.model.jobs.job_format import limited_mb
 from overfly.model.messaging.real_sizes import step_bytes
 from overfly.model.ports import Countdown, Host, PlugInCall, PlugIns, StepCall, start_early
@@ -56,8 +59,13 @@ class OnBoardComputer:
         takes_s *= self._variation.time_factor(*name)
         size_mb = limited_mb(call.input_mb * cost.output_ratio * self._variation.size_factor(*name))
         work = Countdown(host, takes_s, call.start_s)
-        asked = PlugInCall(call.op, call.inputs, size_mb, call.product, call.parameters, call.pixel_m)
-        if self._apart or self._imager.is_plug_in(call.op):
+        inputs = () if isinstance(call.inputs, Future) else call.inputs
+        asked = PlugInCall(call.op, inputs, size_mb, call.product, call.parameters, call.pixel_m)
+        if isinstance(call.inputs, Future):
+            output: Future[bytes] = Future()
+            step = _Step(host, output.result, takes_s, size_mb, output)
+            spawn(self._run_once_read(asked, call.inputs, work.end_s, output))
+        elif self._runs_apart(call.op):
             plug_in = host.plug_ins.run(asked, work.end_s)
             step = _Step(host, plug_in.result, takes_s, size_mb, plug_in)
         else:
@@ -66,6 +74,26 @@ class OnBoardComputer:
             Countdown(host, call.booked_s, call.start_s).when_over(partial(step.overran.resolve, None))
         work.when_over(partial(step.ended.resolve, None))
         return step
+
+    def _runs_apart(self, op: str) -> bool:
+        return self._apart or self._imager.is_plug_in(op)
+
+    async def _run_once_read(
+        self, call: PlugInCall, inputs: Future[Sequence[bytes]], due_s: float, output: Future[bytes]
+    ) -> None:
+        """Settle `output`, unless the step is stopped first, which fails it."""
+        plug_ins = self._host.plug_ins
+        try:
+            call = replace(call, inputs=await inputs)
+            if output.done:
+                return
+            if not self._runs_apart(call.op):
+                return output.resolve(self._imager.run(call))
+            running = plug_ins.run(call, max(due_s, self._host.now()))
+            output.when_done(lambda: None if running.done else plug_ins.cancel(running))
+            output.resolve(await running)
+        except OverflyError as error:
+            output.fail(error)
 
 
 _ROUNDING_S = 1e-6
@@ -98,3 +126,4 @@ class _Step:
     def stop(self) -> None:
         if self.plug_in is not None:
             self._host.plug_ins.cancel(self.plug_in)
+            self.plug_in.fail(OverflyError("the step was cancelled"))

@@ -467,7 +467,8 @@ class StepCall(Struct, frozen=True):
 
     output: Output
     op: str
-    inputs: Sequence[bytes]
+    inputs: Sequence[bytes] | Future[Sequence[bytes]]
+    """Large inputs are still being read. If that fails, so does the step, with the same error."""
     input_mb: float
     product: bool
     start_s: float

@@ -8,7 +8,7 @@ the exposure goes on for as long as any of them is still wanted.
 """
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from typing import Protocol
 
@@ -31,9 +31,12 @@ from overfly.model.events.failures import (
 )
 from overfly.model.fleets import fleet as hardware
 from overfly.model.fleets.fleet import Fleet
+from overfly.model.future import Future, attempt
 from overfly.model.jobs.job_format import limited_mb
 from overfly.model.jobs.plan import Output, Target, Task
+from overfly.model.large_data import Pace, fits_a_turn, lack_of_memory
 from overfly.model.messaging.messages import ON_TIME_S
+from overfly.model.messaging.real_sizes import output_bytes
 from overfly.model.operations.performance import StepMeasurement
 from overfly.model.overruns import log_overrun
 from overfly.model.ports import SatelliteHost, StepCall, WorkerHost, start_early
@@ -41,6 +44,7 @@ from overfly.orbits.earth import ground_point
 from overfly.orbits.sky import Sky
 from overfly.satellite.attitude import Attitude
 from overfly.satellite.booked_order import Execution
+from overfly.satellite.large_inputs import InputLost, read_in_turns, stored_bytes
 from overfly.satellite.spool import Spool
 from overfly.satellite.supply import Supply
 
@@ -130,8 +134,8 @@ def merge_lineages(lineages: Iterable[dict[str, int]]) -> dict[str, int] | None:
     """
     merged: dict[str, int] = {}
     for lineage in lineages:
-        for step, attempt in lineage.items():
-            if merged.setdefault(step, attempt) != attempt:
+        for step, number in lineage.items():
+            if merged.setdefault(step, number) != number:
                 return None
     return merged
 
@@ -355,6 +359,7 @@ class Processor:
         self._store = store
         self._supply = supply
         self._owner = owner
+        self._pace = Pace(host)
         self._early: set[Task] = set()
         """The tasks that have started before their slots, and so before their outputs had storage reserved."""
 
@@ -384,11 +389,10 @@ class Processor:
         if not self._can_hold(task, input_mb):
             self._owner.failed(task, f"its inputs together are far larger than was planned; {_RAISE_RATIO}")
             return None
-        if not self._supply.allows(execution):
+        if lack := self._lack_of_memory(task):
+            self._owner.failed(task, lack)
             return None
-        read = (self._store.read_whole(source, math.inf) for source in task.inputs)
-        inputs = [data for data in read if data is not None]
-        if len(inputs) < len(task.inputs):
+        if not self._supply.allows(execution) or (inputs := self._read(execution)) is None:
             return None
         product = self._owner.is_product(task)
         asked = task.parameters, task.pixel_m
@@ -406,18 +410,22 @@ class Processor:
         def finish() -> None:
             try:
                 data, size_mb = step.result()
+            except InputLost:
+                self._owner.forgo(task)
+                return
             except OverflyError as error:
                 self._owner.failed(task, error)
                 return
             self._owner.measured(
                 StepMeasurement.of(task.op, self._ops[task.op], input_mb, step.took_s(), size_mb)
             )
+            read = inputs.result() if isinstance(inputs, Future) else inputs
             if plug_in is not None and not execution.stalled:
                 took_s = self._host.now() - execution.start_s if is_overdue else step.took_s()
-                real_mb = input_mb * content_bytes(data) / sum(map(content_bytes, inputs))
+                real_mb = input_mb * content_bytes(data) / sum(map(content_bytes, read))
                 real = StepMeasurement.of(task.op, self._ops[task.op], input_mb, took_s, real_mb)
                 self._owner.measured(replace(real, is_of_plug_in=True))
-            if not self._owner.passes_cloud_limit(task, inputs[0]):
+            if not self._owner.passes_cloud_limit(task, read[0]):
                 return
             attempts = {source.step: source.attempt for source in task.inputs}
             output = task.output
@@ -428,6 +436,32 @@ class Processor:
                 self._host.log(StepSuspended(about, [output.job], output.step))
 
         return self._supply.draw(execution, finish)
+
+    def _input_bytes(self, task: Task) -> int:
+        return sum(stored_bytes(self._store, source) for source in task.inputs)
+
+    def _is_large_at_station(self, task: Task) -> bool:
+        return self._fleet.is_station(self._host.name) and not fits_a_turn(self._input_bytes(task))
+
+    def _read(self, execution: Execution) -> Sequence[bytes] | Future[Sequence[bytes]] | None:
+        """Return a step's inputs, or None if one is damaged. A station must go on serving while it reads large ones."""
+
+        def is_wanted() -> bool:
+            return not (execution.step and execution.step.plug_in and execution.step.plug_in.done)
+
+        task = execution.task
+        if self._is_large_at_station(task):
+            return attempt(read_in_turns(self._store, task.inputs, self._pace, is_wanted))
+        read = (self._store.read_whole(source, math.inf) for source in task.inputs)
+        inputs = [data for data in read if data is not None]
+        return inputs if len(inputs) == len(task.inputs) else None
+
+    def _lack_of_memory(self, task: Task) -> str | None:
+        """Return why a step would exhaust a station's memory. The node and the step's process each hold its data."""
+        if not self._is_large_at_station(task):
+            return None
+        data_bytes = self._input_bytes(task) + output_bytes(self._fleet.settings, task.size_mb)
+        return lack_of_memory(self._host, 2 * data_bytes)
 
     def _can_hold(self, task: Task, input_mb: float) -> bool:
         """Return whether a step's data is within reason, by its inputs' real sizes and by those on their labels.

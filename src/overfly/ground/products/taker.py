@@ -3,10 +3,13 @@
 The site asks the records whether that job has been delivered, and what the checksum is. So no word from the leader is
 needed, and an old disk's product of the same key is never taken. The bytes come from wherever a client's would.
 
-A step takes no time, so it begins ahead of its task, and is tried again for as long as a command has it.
+A step takes no time, so it begins ahead of its task, and is tried again for as long as a command has it. All
+steps share one `Pace`, since a job may have hundreds that begin together.
 """
 
 import hashlib
+import io
+import math
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
@@ -17,11 +20,15 @@ from overfly.ground.records.registry import Registry
 from overfly.imaging.products_read import as_taken
 from overfly.model.errors import Unavailable
 from overfly.model.events.failures import InputUnreadable
+from overfly.model.fleets.fleet import Settings
 from overfly.model.future import spawn
 from overfly.model.identity import JobId
 from overfly.model.jobs.job import Delivery, Outline
 from overfly.model.jobs.plan import Output, Task
+from overfly.model.large_data import Pace, lack_of_memory
 from overfly.model.messaging.messages import ON_TIME_S
+from overfly.model.messaging.real_sizes import output_bytes
+from overfly.model.overruns import REPEAT_S, log_overrun
 from overfly.model.ports import Host, next_turn, sleep
 from overfly.model.timeouts import SAMPLE_WALL_S
 
@@ -30,10 +37,12 @@ class Taker:
     def __init__(
         self,
         host: Host,
+        settings: Settings,
         registry: Registry,
         products: ProductStore,
         lead_s: float,
         on_taken: Callable[[Task, bytes, float], None],
+        on_failed: Callable[[Task, str], None],
         on_stalled: Callable[[str], None],
     ) -> None:
         """A step begins `lead_s` before its task is due. `on_taken` gets the task, the bytes and their size in MB.
@@ -42,6 +51,9 @@ class Taker:
         """
         self._host, self._registry, self._products = host, registry, products
         self._lead_s, self._on_taken, self._on_stalled = lead_s, on_taken, on_stalled
+        self._settings, self._pace, self._on_failed = settings, Pace(host), on_failed
+        self._overran_s: dict[str, float] = {}
+        """When each job was last named in an overrun."""
         self._stalled: set[Task] = set()
         self._tasks: dict[str, dict[Output, Task]] = {}
         """The tasks that each job's command has, and that have yet to be done."""
@@ -59,6 +71,7 @@ class Taker:
 
     def cancel(self, job: str) -> None:
         self._tasks.pop(job, None)
+        self._overran_s.pop(job, None)
 
     def stalled(self, job: str) -> list[Output]:
         """Return the outputs of a job's overdue tasks that wait only for the object store."""
@@ -75,7 +88,9 @@ class Taker:
         while self._is_wanted(task):
             is_stalled = False
             if delivery := await self._delivery(source):
-                if (data := await self._read(source.key, delivery)) is not None and self._is_wanted(task):
+                if (data := await self._read(task, source.key, delivery)) is not None and self._is_wanted(
+                    task
+                ):
                     del self._tasks[task.output.job][task.output]
                     self._stalled.discard(task)
                     return self._on_taken(task, as_taken(data, outline), delivery.size_mb)
@@ -95,15 +110,37 @@ class Taker:
             return record.delivery if record and record.job_id == source else None
         return None
 
-    async def _read(self, key: str, delivery: Delivery) -> bytes | None:
-        parts, digest = [], hashlib.sha256()
+    async def _read(self, task: Task, key: str, delivery: Delivery) -> bytes | None:
+        """Return a product, in a turn that has time to store it too."""
+        data, digest = io.BytesIO(), hashlib.sha256()
+        size_bytes = (
+            delivery.parts.size_bytes if delivery.parts else output_bytes(self._settings, delivery.size_mb)
+        )
         for index in parts_of(delivery):
+            await self._keep_pace(task, size_bytes / delivery.part_count)
+            if not self._is_wanted(task):
+                return None
+            if lack := lack_of_memory(self._host, 2 * size_bytes - data.tell()):
+                del self._tasks[task.output.job][task.output]
+                self._on_failed(task, lack)
+                return None
             if (part := await self._products.read_anywhere(key, delivery, index)) is None:
                 return None
-            parts.append(part)
+            data.write(part)
             digest.update(part)
             await next_turn(self._host)
-        return b"".join(parts) if digest.hexdigest() == delivery.sha256 else None
+        await self._keep_pace(task, data.tell())
+        return data.getvalue() if digest.hexdigest() == delivery.sha256 else None
+
+    async def _keep_pace(self, task: Task, size_bytes: float) -> None:
+        """Wait for a turn. If that makes the task late, the host is too slow for the clock, and says so."""
+        asked_s = self._host.now()
+        await self._pace.allow(size_bytes)
+        host, job = self._host, task.output.job
+        quiet_until_s = self._overran_s.get(job, -math.inf) + REPEAT_S
+        if self._is_wanted(task) and host.now() > max(asked_s, task.start_s + ON_TIME_S, quiet_until_s):
+            self._overran_s[job] = host.now()
+            log_overrun(host.log, host.name, host.now() - task.start_s, [job], "tasks")
 
     async def _is_held_up_by_store(self, task: Task, key: str, delivery: Delivery) -> bool:
         is_due = self._host.now() >= task.start_s - ON_TIME_S

@@ -14,10 +14,12 @@ from collections.abc import Mapping, Sequence
 
 from overfly.model.errors import InputError
 from overfly.model.fleets.fleet import BUILT_IN_OPS, Fleet, Settings
-from overfly.model.jobs.job import Step
+from overfly.model.jobs.job import CAPTURE, DOWNLINK, Step
 
 WHOLE_BYTES = 512_000_000
 """The most that is read into memory as an output that is said not to be large."""
+MOST_STEP_BYTES = 32_000_000_000
+"""The most that a step may be planned to read, or to write, in a fleet whose stations run steps."""
 WAITING_BYTES = 128_000_000
 """A queue of messages that may be lost takes no more once it has this much."""
 
@@ -95,6 +97,17 @@ def check_growth(steps: Sequence[Step], sizes_mb: Mapping[str, float], fleet: Fl
         excess = 1 if step.op in BUILT_IN_OPS else cost.size_limit or SIZE_LIMIT
         least = DETECTIONS_BYTES * len(origins[step.id]) if cost.yields == "detections" else _LEAST_BYTES
         most_bytes[step.id] = excess * max(input_bytes * cost.output_ratio, least)
+
+
+def check_step_sizes(steps: Sequence[Step], sizes_mb: Mapping[str, float], fleet: Fleet) -> None:
+    """Raise `InputError` if a station might have to hold a step's data in memory, and that is beyond reason."""
+    for step in (step for step in steps if fleet.ground and step.op not in (CAPTURE, DOWNLINK)):
+        size_mb = max(sizes_mb[step.id], sum(sizes_mb[source] for source in step.inputs))
+        if (size_bytes := output_bytes(fleet.settings, size_mb)) > MOST_STEP_BYTES:
+            raise InputError(
+                f"step {step.id!r}: it would hold {size_bytes / 1e6:,.0f} MB of real data in memory, and a step may "
+                f"read or write {MOST_STEP_BYTES / 1e6:,.0f} MB; split the job"
+            )
 
 
 def job_bytes(fleet: Fleet, outputs_mb: float) -> float:

@@ -4,7 +4,7 @@ A control site's main process may be ground control, which must not wait while p
 each step, as a satellite does for a plug-in, since it is far larger. So these processes are forked before the node
 starts, and run at a lower priority. Each computes the built-in operations itself, and forks for a plug-in.
 
-Inputs and outputs travel in slices, ahead of the message that uses them. So no size outgrows a frame, or holds a loop up.
+Inputs and outputs travel in slices, ahead of the message that uses them. So none outgrows a frame or holds a loop up.
 
 A process with a step must show that it is alive, by answering or by computing. One that does neither is first woken, in
 case a signal has stopped it, and then killed. The node then restarts, and ground control has the step run again.
@@ -247,4 +247,6 @@ async def _serve(fleet: Fleet, connection: socket.socket) -> None:
             case _Run(number, call):
                 start(number, replace(call, inputs=received[1]))
         del received
-        await pipe.flushed()  # The next step may compute for long, and this one's output must not wait for it.
+        await (
+            pipe.flushed()
+        )  # The next step may compute for long, and this one's output must not wait for it.

@@ -7,7 +7,9 @@ from overfly.imaging.grid import MAX_EMPTY_PIXELS
 from overfly.model.errors import InputError
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.jobs.job import Job
+from overfly.model.jobs.job_format import output_sizes_mb
 from overfly.model.jobs.refusals import BadInput, LateBaseline, Refusal, TooManyEmptyPixels, WouldBeCoarser
+from overfly.model.messaging.real_sizes import check_step_sizes
 from overfly.model.ports import Clock, next_turn
 
 _STEPS_PER_TURN = 64
@@ -25,6 +27,7 @@ async def refusal_unplanned(job: Job, fleet: Fleet, start_s: float, clock: Clock
             first = fleet.epoch + timedelta(seconds=int(first_s))
             return Refusal(LateBaseline(step.id, first, first_s))
     try:
+        check_step_sizes(job.steps, output_sizes_mb(job, fleet), fleet)
         check_pixel_sizes(job, fleet)
     except InputError as error:
         return Refusal(BadInput(str(error)))

@@ -1,5 +1,6 @@
 """A step's data neither holds a station's loop up nor exhausts its memory, whatever its size."""
 
+import math
 from collections import Counter
 from pathlib import Path
 from typing import Any
@@ -7,6 +8,7 @@ from typing import Any
 import pytest
 
 from overfly.dtn.store import Store
+from overfly.ground import computing
 from overfly.ground.site import ComputingSite
 from overfly.imaging.imager import Imager
 from overfly.model import large_data
@@ -45,8 +47,16 @@ def counted(monkeypatch: pytest.MonkeyPatch, stage: Reading, kind: type, method:
     return calls
 
 
+def has_the_right_product(stage: Reading) -> bool:
+    inputs, size_mb = INPUTS * [stage.product("west")], stage.record("joined").delivery.size_mb
+    return stage.product("joined") == Imager(stage.world.fleet).compute(
+        "mosaic", inputs, size_mb, product=True
+    )
+
+
 def test_large_inputs_are_taken_and_read_in_turns(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     stage = with_short_turns(tmp_path, monkeypatch)
+    monkeypatch.setattr(computing, "_TURNS_AT_ONCE", math.inf)
     takings, reads = (
         counted(monkeypatch, stage, ComputingSite, "made"),
         counted(monkeypatch, stage, Store, "read"),
@@ -56,10 +66,18 @@ def test_large_inputs_are_taken_and_read_in_turns(tmp_path: Path, monkeypatch: p
     *of_inputs, _of_product = reads.values()
     assert len(of_inputs) >= INPUTS and max(of_inputs) == 1
     assert stage.keeps_every_promise().figures["delivered"] == 3
-    inputs, size_mb = INPUTS * [stage.product("west")], stage.record("joined").delivery.size_mb
-    assert stage.product("joined") == Imager(stage.world.fleet).compute(
-        "mosaic", inputs, size_mb, product=True
+    assert has_the_right_product(stage)
+
+
+def test_a_large_output_is_stored_in_turns(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    stage = with_short_turns(tmp_path, monkeypatch)
+    at_once, spooled = (
+        counted(monkeypatch, stage, Store, "add"),
+        counted(monkeypatch, stage, Store, "add_spools"),
     )
+    stage.until("delivered", job="joined")
+    assert (at_once.total(), spooled.total()) == (0, INPUTS + 1)
+    assert has_the_right_product(stage)
 
 
 def test_a_step_is_run_again_if_an_input_is_lost_while_it_is_read(
@@ -84,7 +102,7 @@ def test_a_step_for_which_a_station_has_no_memory_fails_with_that_reason(
 ) -> None:
     stage = with_short_turns(tmp_path, monkeypatch)
     free_bytes = products * len(stage.product("west"))
-    monkeypatch.setattr(Machine, "room", lambda _: Room(float("inf"), free_bytes))
+    monkeypatch.setattr(Machine, "room", lambda _: Room(math.inf, free_bytes))
     stage.until("failed", job="joined")
     assert "MB more of memory" in stage.record("joined").reason
     assert not stage.all("computed", job="joined", step=step)

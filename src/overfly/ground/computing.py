@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
 from overfly.dtn.index import Held
+from overfly.dtn.proofs import Maker
 from overfly.ground.network import messages as msg
 from overfly.ground.network.lag import LagWatch
 from overfly.ground.network.line import Backhaul
@@ -27,7 +28,8 @@ from overfly.model.events.failures import StoreFull
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.identity import JobId
 from overfly.model.jobs.plan import Hop, Output, Task
-from overfly.model.messaging.bundles import Bundle, CustodySignal, DataBundle, SourceRoute
+from overfly.model.large_data import fits_a_turn
+from overfly.model.messaging.bundles import Bundle, CustodySignal, DataBundle, Piece, SourceRoute
 from overfly.model.messaging.messages import (
     BELIEVE_S,
     REPORT_PIECES_S,
@@ -40,12 +42,15 @@ from overfly.model.messaging.messages import (
 from overfly.model.ports import StationHost
 from overfly.satellite.assignment import Assignment
 from overfly.satellite.payload import TaskOutput
+from overfly.satellite.spool import Spool
 from overfly.satellite.worker import Worker
 
 LEADERLESS_S = 600
 """A station that has heard no leader for this long no longer counts on being told of a lost copy."""
 OFFER_S = 900
 """How long a spare is offered to a station that may be down, before it is offered to the next one too."""
+_TURNS_AT_ONCE = 8
+"""An output that is worth more turns is spooled. That takes a turn for each piece, however small those are."""
 MAX_ROUTES = 100
 """A piece is passed on by no more routes at once. No plan has nearly so many, but a liar could send any number."""
 
@@ -178,6 +183,11 @@ class ComputingStation(StationCore, Worker):
         if isinstance(data, bytes) and not self.store.account.take(len(data)):
             return self.drop(task, StoreFull)
         super().made(task, data, size_mb, lineage, event)
+
+    def _keep(self, task: Task, data: TaskOutput, label: Piece, maker: Maker) -> None:
+        if isinstance(data, bytes) and not fits_a_turn(len(data) / _TURNS_AT_ONCE):
+            data = Spool.of(self.host, task.output, data, label.count)
+        super()._keep(task, data, label, maker)
 
     def _stored(self, task: Task, assignment: Assignment) -> None:
         super()._stored(task, assignment)

@@ -5,8 +5,8 @@
 | `timer` | the node's event loop, and so anything at that node |
 | `store` | the write of a piece that had arrived |
 | `capture` | the end of a capture, which its target's window did not outlast |
-| `tasks` | a camera or a processor, by the sum of its delays in ending tasks and storing their outputs |
-| `spool` | the write of a large capture |
+| `tasks` | a camera, a processor or a site that takes products, by the sum of its delays in ending tasks |
+| `spool` | the write of a large output |
 | `plug_in` | the process that runs a plug-in |
 | `records` | the write of a plan, while no control site seemed to have a fault |
 | `piece` | a piece on a link, through the jitter of the hosts on its way |

@@ -1,7 +1,7 @@
-"""Writes a large capture to the disk while it is being taken, one piece on each turn of the event loop.
+"""Writes a large output to the disk, one piece on each turn of the event loop. A capture is written as it is taken.
 
-The pieces stay in a bucket of their own until all are written and the capture has succeeded. So the store never holds
-part of a capture, and whatever is in that bucket when the node starts can be deleted.
+The pieces stay in a bucket of their own until all are written and the task has succeeded. So the store never holds
+part of an output, and whatever is in that bucket when the node starts can be deleted.
 """
 
 from collections.abc import Callable, Iterator
@@ -33,6 +33,13 @@ class Spool:
         self.error: OverflyError | None = None
         """Why the capture could not be rendered. Its pieces have then been discarded."""
         call_next_turn(host, self._work)
+
+    @classmethod
+    def of(cls, host: Host, output: Output, data: bytes, count: int) -> "Spool":
+        """Start writing an output that is in memory."""
+        size = len(data)
+        chunks = (data[size * index // count : size * (index + 1) // count] for index in range(count))
+        return cls(host, output, lambda: StreamedCapture(size, chunks), count, lambda: True)
 
     @property
     def done(self) -> bool:

@@ -80,6 +80,18 @@ def test_a_large_output_is_stored_in_turns(tmp_path: Path, monkeypatch: pytest.M
     assert has_the_right_product(stage)
 
 
+def test_a_wait_for_sites_that_are_down_is_no_overrun(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The reader's inputs are taken in turns once their sites are back, when its tasks are long overdue."""
+    stage = with_short_turns(tmp_path, monkeypatch)
+    monkeypatch.setattr(computing, "_TURNS_AT_ONCE", math.inf)
+    stage.isolate(*stage.record("west").delivery.sites, for_s=3000)
+    stage.until("delivered", job="joined")
+    assert stage.all("failure", kind="plan_broken", jobs=["joined"])
+    assert not [it for it in stage.all("failure", kind="overrun") if it["lag_s"] > 60]
+
+
 def test_a_step_is_run_again_if_an_input_is_lost_while_it_is_read(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -29,13 +29,16 @@ class Pace:
     def __init__(self, clock: Clock) -> None:
         self._clock, self._spent_bytes = clock, 0.0
 
-    async def allow(self, size_bytes: float) -> None:
-        """Wait for a turn that has time for so many bytes."""
+    async def allow(self, size_bytes: float) -> bool:
+        """Wait for a turn that has time for so many bytes, and return whether that was a later one."""
+        has_waited = False
         while self._spent_bytes and not fits_a_turn(self._spent_bytes + size_bytes):
+            has_waited = True
             await next_turn(self._clock)
         if not self._spent_bytes:
             call_next_turn(self._clock, self._begin_turn)
         self._spent_bytes += size_bytes
+        return has_waited
 
     def _begin_turn(self) -> None:
         self._spent_bytes = 0

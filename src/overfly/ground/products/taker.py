@@ -112,12 +112,12 @@ class Taker:
 
     async def _read(self, task: Task, key: str, delivery: Delivery) -> bytes | None:
         """Return a product, in a turn that has time to store it too."""
-        data, digest = io.BytesIO(), hashlib.sha256()
+        data, digest, due_s = io.BytesIO(), hashlib.sha256(), max(task.start_s, self._host.now())
         size_bytes = (
             delivery.parts.size_bytes if delivery.parts else output_bytes(self._settings, delivery.size_mb)
         )
         for index in parts_of(delivery):
-            await self._keep_pace(task, size_bytes / delivery.part_count)
+            await self._keep_pace(task, due_s, size_bytes / delivery.part_count)
             if not self._is_wanted(task):
                 return None
             if lack := lack_of_memory(self._host, 2 * size_bytes - data.tell()):
@@ -129,18 +129,17 @@ class Taker:
             data.write(part)
             digest.update(part)
             await next_turn(self._host)
-        await self._keep_pace(task, data.tell())
+        await self._keep_pace(task, due_s, data.tell())
         return data.getvalue() if digest.hexdigest() == delivery.sha256 else None
 
-    async def _keep_pace(self, task: Task, size_bytes: float) -> None:
-        """Wait for a turn. If that makes the task late, the host is too slow for the clock, and says so."""
-        asked_s = self._host.now()
-        await self._pace.allow(size_bytes)
+    async def _keep_pace(self, task: Task, due_s: float, size_bytes: float) -> None:
+        """Wait for a turn. If that makes a read late, the host is too slow for the clock, and says so."""
         host, job = self._host, task.output.job
-        quiet_until_s = self._overran_s.get(job, -math.inf) + REPEAT_S
-        if self._is_wanted(task) and host.now() > max(asked_s, task.start_s + ON_TIME_S, quiet_until_s):
-            self._overran_s[job] = host.now()
-            log_overrun(host.log, host.name, host.now() - task.start_s, [job], "tasks")
+        if await self._pace.allow(size_bytes) and self._is_wanted(task):
+            quiet_until_s = self._overran_s.get(job, -math.inf) + REPEAT_S
+            if host.now() > max(due_s + ON_TIME_S, quiet_until_s):
+                self._overran_s[job] = host.now()
+                log_overrun(host.log, host.name, host.now() - due_s, [job], "tasks")
 
     async def _is_held_up_by_store(self, task: Task, key: str, delivery: Delivery) -> bool:
         is_due = self._host.now() >= task.start_s - ON_TIME_S

@@ -17,6 +17,7 @@ from overfly.imaging.terrain import Terrain
 from overfly.imaging.warp import resample
 from overfly.model.jobs.job_format import parse_job
 from tests.fleets import small
+from tests.simulation.reading import Reading, reader
 from tests.simulation.stage import Stage, chain, job
 from tests.swarm.jobs import Json
 
@@ -102,3 +103,14 @@ def test_a_change_of_many_tiles_does_not_go_over_all_of_them_for_each(
     monkeypatch.setattr(change, "blank", lambda grid: blank(grid).view(Counted))
     change.change(captures, operations.Context(pixels := len(captures) * MIN_PIXELS, Terrain()))
     assert pixels < sum(compared) < 10 * pixels
+
+
+@pytest.mark.parametrize(("products", "code"), [(1, 201), (18, 409)])
+def test_the_empty_pixels_of_other_jobs_products_count(tmp_path: Path, products: int, code: int) -> None:
+    stage = Reading(tmp_path, between_specks(("m", "mosaic", "p", "q"), side=0.00125))
+    stage.until("booked", job="a")
+    asked = reader(*(f"in{number}" for number in range(products)), deadline_s=80_000)
+    for step in asked["steps"][:products]:
+        step["job"] = "a"
+    answer = stage.ask(stage.leader(), "submit", "joined", asked)
+    assert (answer.code, "empty pixels" in (answer.reason or "")) == (code, code == 409)

@@ -24,7 +24,7 @@ from overfly.ground.records.schema import (
     decode_record,
 )
 from overfly.model.calls.listing import Query
-from overfly.model.calls.principal import FIRST_OPERATOR
+from overfly.model.calls.principal import FIRST_OPERATOR, Principal
 from overfly.model.errors import Unreadable
 from overfly.model.identity import first_revision
 from overfly.model.jobs.job import Delivery, JobRecord, Parts
@@ -318,6 +318,17 @@ def test_a_product_that_a_salvage_brings_back_after_an_accepted_loss_gets_a_reco
     world.cluster.settle()
     stage.run(1800)
     assert stage.ask(site, "product", "a").body == old.get(PRODUCTS, "a")
+
+
+def test_a_job_that_is_found_again_by_its_product_has_its_owner(tmp_path: Path) -> None:
+    stage, ada = Stage(tmp_path), Principal("ada", "analyst")
+    stage.run(300)
+    stage.world.machines[stage.leader()].core.service.submit(chain(), ada)
+    stage.until("delivered")
+    stage.run(600)
+    lose_the_records(stage)
+    stage.run(1800)
+    assert (stage.record("a").fingerprint, stage.record("a").owner) == ("", "ada")
 
 
 def product_of_era(era: int) -> Delivery:

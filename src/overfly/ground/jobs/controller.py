@@ -382,10 +382,8 @@ class JobController:
         by_s = min(self.record.due_s, self.telemetry.need.first_s)
         if product and (self._is_cancelled or not self._collection.awaits_a_site(product, plan, by_s)):
             sites = self._collection.sites_to_name(product.sites)
-            self._end(
-                replace(self.record, status="delivered", delivery=replace(product, sites=sites)),
-                product.sites,
-            )
+            delivery = replace(product, sites=sites, owner=self.record.owner)
+            self._end(replace(self.record, status="delivered", delivery=delivery), product.sites)
         elif self._is_cancelled:
             self._end(replace(self.record, status="cancelled"))
         elif reason := self._supplies.no_product:

@@ -32,9 +32,10 @@ def carried_over(
     record = history.record
     if record.ended:
         return history
-    if is_own(product, history):
+    if product and is_own(product, history):
         reason = None if record.fingerprint else _PRODUCT_ONLY
-        record = replace(record, status="delivered", delivery=product, reason=reason)
+        owner = record.owner or product.owner
+        record = replace(record, status="delivered", delivery=product, reason=reason, owner=owner)
     else:
         record = replace(record, status="failed", reason=f"{cause}, {_GIVEN_UP}")
     return replace(history, record=replace(record, ended_s=now_s))

@@ -189,6 +189,8 @@ class Delivery(Extensible, frozen=True, omit_defaults=True):
 
     They outlast the product and its job's history. There are none before data format 11, or past `MAX_CAPTURES`.
     """
+    owner: str = ""
+    """The job's owner, for the case that only the product is left. There is none before data format 11."""
 
     @property
     def part_count(self) -> int:

@@ -5,7 +5,9 @@ from pathlib import Path
 
 import pytest
 
+from overfly.ground.sequencer.booking.throttle import LEAST_BURST
 from overfly.model.calls.principal import FIRST_OPERATOR
+from overfly.simulation.machine import Machine
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_quotas import Services
 
@@ -33,6 +35,24 @@ def test_a_fleet_that_is_too_slow_admits_no_job_until_it_keeps_up(
     assert "too slow" in new.reason and "too slow" in quote.reason
     stage.run(3000)
     assert stage.submit(FIRST_OPERATOR, [chain()])[0].code == 201
+
+
+def test_a_cluster_soon_knows_that_it_is_slow_and_afterwards_lets_new_jobs_in_by_turns(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Machine, "is_in_cluster", True)
+    stage = Services(tmp_path, "dense")
+
+    def admitted(prefix: str) -> int:
+        jobs = [chain(f"{prefix}-{number}", size_mb=10, lon=10 * number) for number in range(12)]
+        return sum(stage.submit(FIRST_OPERATOR, [job])[0].code == 201 for job in jobs)
+
+    stall(stage, satellites(stage), 20, 60, 8)
+    assert admitted("slow") == 0
+    stage.run(1200)
+    assert 0 < admitted("after") <= LEAST_BURST
+    stage.run(3600)
+    assert admitted("calm") == 12
 
 
 def test_a_job_that_a_slow_fleet_has_long_turned_away_is_refused_for_that_reason(tmp_path: Path) -> None:

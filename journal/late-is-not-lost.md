@@ -69,6 +69,45 @@ Not built: stopping repairs altogether, which would fail jobs on a fleet of whic
 
 ## Measured
 
+Each row compares the half minute before the trouble with the last minute, two mission hours after it. Deliveries are higher afterwards, since the jobs that waited are being served.
+
+| | cores before, after | missed contacts in 10 s | deliveries in 10 s, before and after |
+|---|---|--:|---|
+| neighbours, at `08fb9c93` | 0.47, 0.97 | 86 | 5.3, 0.2 |
+| neighbours, three runs | 0.53, 0.58; 0.45, 0.55; 0.49, 0.59 | 0; 0; 0 | 5.3, 12.3; 4.0, 12.8; 4.7, 11.0 |
+| kills, at `08fb9c93` | 0.58, 0.97 | 93 | 5.3, 0.2 |
+| kills, three runs | 0.44, 0.54; 0.48, 0.54; 0.45, 0.56 | 0; 0; 0 | 5.3, 10.1; 4.7, 9.8; 5.3, 9.6 |
+
+The first of those runs with kills was played to its end, and all 219 jobs were delivered. The kills still overload the hosts for about 15 minutes, since a new leader has no limit until they say that they are slow.
+
+### Where it breaks
+
+These runs had the neighbours, and were played to their end. The satellites get at most 0.97 of the core, and use 0.22 with no jobs.
+
+| load | calm use | use two hours later | admitted | failed | refused | the last waiting job was admitted |
+|--:|--:|--:|--:|--:|--:|---|
+| 2.5 | 0.55 | 0.68 | 312 | 0 | 0 | 2.1 hours after the trouble |
+| 3.25 | 0.59 | 0.86 | 407 | 0 | 0 | 2.3 hours after it |
+| 4.25 | 0.72 | 0.90 | 491 | 0 | 43 | only once no more came |
+
+So at a calm use of 70% the fleet no longer collapses, but it does not catch up either: it serves at about its earlier rate, and refuses the jobs that have waited for half of their deadline.
+It has only a quarter of a core to spare, and near that limit plans break and cost repairs. Cheaper handshakes would give it more.
+
+### What it costs the main job
+
+Both are simulated, under 5% churn, and `overfly check` held on each. The main job was not played on real processes.
+
+| | before | after |
+|---|---|---|
+| the whole day: p50 and p95 in minutes; refused, late, failed | 37.3, 63.1; 12, 0, 0, [at an earlier commit and with previews](results.md#whole-days-simulated) | 37.2, 63.1; 10, 0, 0 |
+| its three busiest hours, by `benchmarks main_job --simulate`: p50, p90 and p95; refused | 43.1, 71.1, 94.9; 37 | 42.5, 70.1, 96.4; 37 |
+
+The slice was played before the last changes to reminders and to word of losses. In a cluster, a trouble now makes new jobs wait for longer than it lasts: up to about an hour, after one of 27 minutes.
+
+The swarm kept every promise on 240 new seeds of every family, and on 30 more in which a cluster's satellites all lagged for up to 50 minutes.
+
+### By counts
+
 In `tests/simulation/test_late_is_not_lost.py`, 24 satellites with 80 jobs stall for 100 s of every 120, for an hour and a half:
 
 | | before | after |

@@ -39,7 +39,7 @@ A `Raster` whose four bands are all 0 still has no data there, since that is how
 
 Three bands would have needed a second layout in every kernel, and a product of mixed scenes has the band in places. So the fourth band stays, and has no data.
 A key such as `needs_infrared` would be safe only if it were on by default, and that would stop every plug-in that reads only colours.
-To run the plug-in with two stand-ins needs no key, and costs time only on such scenes. It does not cover what a plug-in draws from `context.earth`.
+To run the plug-in with several stand-ins needs no key, and costs time only on such scenes. It does not cover what a plug-in draws from `context.earth`.
 
 The first version did not mark the sample of `overfly op try`. Trying the four examples on a real scene of three bands showed that.
 

@@ -10,7 +10,7 @@ import msgspec
 import pytest
 import rasterio
 
-from overfly.desk.series import MOST_PERIODS, parts_before
+from overfly.desk.series import MOST_PERIODS, parts_before, with_series
 from overfly.imaging.new_change import LOOKS_TAG, REMOVED_TAG
 from overfly.model import codec
 from overfly.model.calls.principal import Principal
@@ -268,3 +268,20 @@ async def test_the_parts_of_an_order_since_a_product_have_its_tiles_times_or_are
         [[10, -90_000]],
         [[10, -90_000], [10, -90_000], [10, 10]],
     )
+
+
+@pytest.mark.parametrize(
+    ("old", "is_new"),
+    [((900, None), False), ((880, 100), False), ((400, None), True), ((400, 150), True)],
+    ids=["of-0.4.0", "of-another-fleet-file", "coarser-of-0.4.0", "coarser"],
+)
+@played
+async def test_only_another_resolution_starts_a_new_series(
+    old: tuple[float, float | None], is_new: bool
+) -> None:
+    [standing] = (await watching()).books.all(StandingOrder)
+    before, after = (
+        msgspec.structs.replace(standing, terms=Terms(tile_mb=tile_mb, pixel_m=pixel_m))
+        for tile_mb, pixel_m in (old, (900, 100))
+    )
+    assert with_series(before, after, has_other_area=False).series == standing.series + is_new

@@ -15,7 +15,7 @@ from overfly.audit.products import shot_of
 from overfly.imaging import clipping
 from overfly.imaging.encoding import decode
 from overfly.imaging.grid import Grid
-from overfly.imaging.imager import Imager
+from overfly.imaging.imager import Imager, scenes_of
 from overfly.imaging.new_change import NewChange
 from overfly.imaging.product import describe
 from overfly.imaging.raster import Raster, Shot
@@ -122,7 +122,7 @@ def ordered(
     product = product_of(fleet, job_over(tiles, "change", terms), time_s, draw, steepest_deg)
     if series is None:
         return opened(product)
-    new = NewChange(product)
+    new = NewChange(product, scenes_of(fleet))
     for number, (_, earlier) in reversed(list(enumerate(series))):
         new.look_back_to(str(number), earlier)
     series.append((terms, product))

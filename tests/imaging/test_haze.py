@@ -93,3 +93,15 @@ def test_a_change_with_the_colour_of_haze_counts_only_if_the_paler_scene_states_
     is_known = is_loss == (stated == "2026-06-01")
     assert set(np.unique(result.quality)) == {Quality.COMPARED if is_known else Quality.HAZE}
     assert (marks(result) == is_known).all()
+
+
+@pytest.mark.parametrize(
+    ("opacities", "said"), [((0, 0.08), "no data"), ((0.08, 0), "no data"), ((0, 0), "no change")]
+)
+def test_haze_over_an_old_gain_is_nothing_new(
+    tmp_path: Path, opacities: tuple[float, ...], said: str
+) -> None:
+    first, second = ((all_over(FOREST), CLEAR + it) for it in opacities)
+    bare = all_over((1500, 1200, 800, 2000)), CLEAR
+    fleet = hazy_fleet(tmp_path, True, on_2026_05_01=bare, on_2026_06_01=first, on_2027_01_05=second)
+    assert verdicts(fleet, 0, 1) == ["marked", said]

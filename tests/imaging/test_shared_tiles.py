@@ -9,11 +9,14 @@ from msgspec.structs import replace
 
 from overfly.imaging.camera import window_of
 from overfly.imaging.change_bands import LEAST_MARKED, UNCHANGED
+from overfly.imaging.encoding import decode
+from overfly.imaging.extent import extent_of
 from overfly.imaging.footprints import ground_of
 from overfly.imaging.imager import Imager
+from overfly.imaging.pixel_sizes import least_for_wanted
 from overfly.imaging.product import describe
 from overfly.imaging.products_read import as_taken, read_product
-from overfly.imaging.raster import Shot
+from overfly.imaging.raster import BANDS, Result, Shot
 from overfly.model.fleets.fleet_file import parse_fleet
 from overfly.orders.areas import Tile
 from overfly.orders.cells import cells_under, shape_of
@@ -29,8 +32,12 @@ def products(
     baseline_s: float | None = None,
     more: str = "",
     byte_scale: int | None = None,
+    is_as_fine: bool = False,
 ) -> tuple[bytes, bytes]:
-    """Return an order's product from cells, and that of one job that captures the same cells."""
+    """Return an order's product from cells, and that of one job that captures the same cells.
+
+    With `is_as_fine`, that job asks for as many pixels as the order needs to have the least number on its own ground.
+    """
     fleet = parse_fleet(text_of("ground") + more, Path())
     imager = Imager(
         replace(fleet, settings=replace(fleet.settings, byte_scale=byte_scale)) if byte_scale else fleet
@@ -44,17 +51,33 @@ def products(
         taken.append(as_taken(imager.compute("orthorectify", [masked], 900, product=True), outline))
         own.append(imager.compute("orthorectify", [masked], 900, product=False))
 
-    def merged(inputs: list[bytes]) -> bytes:
-        mosaic = imager.compute("mosaic", inputs, 810 * len(inputs), product=recipe == "mosaic")
-        return (
-            mosaic
-            if recipe == "mosaic"
-            else imager.compute("change", [mosaic], 400 * len(inputs), product=True)
+    cells = [read_product(it) for it in taken]
+    ground = extent_of([window_of(cell.shots[0]) for cell in cells]).ground
+
+    def size_mb(planned_mb: float, read: list[Result]) -> float:
+        scale = byte_scale or fleet.settings.byte_scale
+        return max(planned_mb, is_as_fine * least_for_wanted(read, ground) * BANDS * scale / 1e6)
+
+    def merged(inputs: list[bytes], *, is_direct: bool = False) -> bytes:
+        planned_mb = 810 * len(inputs)
+        mosaic = imager.compute(
+            "mosaic",
+            inputs,
+            size_mb(planned_mb, cells) if is_direct else planned_mb,
+            product=recipe == "mosaic",
         )
+        if recipe == "mosaic":
+            return mosaic
+        planned_mb = 400 * len(inputs)
+        if is_direct:
+            shared = decode(imager.compute("mosaic", taken, 810 * len(taken), product=False))
+            planned_mb = size_mb(planned_mb, [shared])
+        return imager.compute("change", [mosaic], planned_mb, product=True)
 
-    return merged(taken), merged(own)
+    return merged(taken), merged(own, is_direct=True)
 
 
+@pytest.mark.parametrize("byte_scale", [None, 5000])
 @pytest.mark.parametrize("recipe", ["mosaic", "change"])
 @pytest.mark.parametrize(
     "tiles",
@@ -66,9 +89,10 @@ def products(
     ],
 )
 def test_it_has_the_pixels_of_a_direct_merge_and_none_outside_the_order(
-    tiles: list[Tile], recipe: str
+    tiles: list[Tile], recipe: str, byte_scale: int | None
 ) -> None:
-    product, whole = products(tiles, recipe, byte_scale=5000)  # Both then have over 4,096 pixels.
+    # At 5000, both have over 4,096 pixels as they were planned.
+    product, whole = products(tiles, recipe, byte_scale=byte_scale, is_as_fine=not byte_scale)
     ours, direct = read_product(product), read_product(whole)
     grid, (rows, columns) = ours.grid, np.indices(ours.has_data.shape)
     top = round((grid.lat - direct.grid.lat) / grid.lat_per_row)

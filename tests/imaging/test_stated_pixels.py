@@ -148,7 +148,18 @@ def bright_spots(inputs, context) -> Detections:
     return Detections([point] * int((inputs[0].pixels[..., 3] > 200).any()))
 
 
-@pytest.mark.parametrize("plug_in", [index, bright_spots, classifier(1, 2)])
+def woods(least: float, most: float):
+    def find(inputs, context) -> Detections:
+        red, infrared = (inputs[0].pixels[..., it].astype(float) for it in (0, 3))
+        ndvi = (infrared - red) / np.maximum(infrared + red, 1)
+        blocks = np.lib.stride_tricks.sliding_window_view((least < ndvi) & (ndvi < most), (3, 3))
+        point = {"type": "Feature", "geometry": {"type": "Point", "coordinates": [10.1, 1.05]}}
+        return Detections([point] * int(blocks.all(axis=(2, 3)).any()))
+
+    return find
+
+
+@pytest.mark.parametrize("plug_in", [index, bright_spots, classifier(1, 2), woods(0.5, 1), woods(0.7, 0.85)])
 def test_a_plug_in_that_reads_a_missing_near_infrared_is_refused(
     colours: Fleet, monkeypatch: pytest.MonkeyPatch, plug_in
 ) -> None:
@@ -177,6 +188,7 @@ def with_cloud_mask(
     dtype: str,
     colours: int = 4,
     nodata: float | None = None,
+    fill: float | None = None,
 ) -> Fleet:
     """The scene has cloud over its eastern half, and its last band has one of `marks` for each half."""
     one = {"uint8": 400, "uint16": 10_000}.get(dtype, 1)
@@ -185,6 +197,8 @@ def with_cloud_mask(
         for kind, mark in zip((FOREST, CLOUD), marks, strict=True)
     )
     values = np.array(list(halves)).T[:, None, :].repeat(200, axis=1).repeat(100, axis=2)
+    if fill is not None:
+        values[:-1, :20, :20], values[-1, :20, :20] = 0, fill
     place = rasterio.Affine(0.002, 0, 9.8, 0, -0.002, 45.2)
     with rasterio.open(
         folder / "s.tif", "w", "GTiff", 200, 200, colours + 1, "EPSG:4326", place, dtype, nodata
@@ -228,3 +242,9 @@ def test_a_mask_of_cloud_that_refutes_its_keys_is_refused(
 ) -> None:
     with pytest.raises(InputError, match=rf"(?s){trouble}.*\ncloud = {{ band = 5, values = "):
         with_cloud_mask(tmp_path, keys, marks, dtype)
+
+
+def test_the_mark_of_fill_does_not_let_bits_pass_for_values(tmp_path: Path) -> None:
+    with_cloud_mask(tmp_path, ", values = [1, 22280]", (21824, 22280), "uint16", nodata=0, fill=1)
+    with pytest.raises(InputError, match="whole values, and not bits"):
+        with_cloud_mask(tmp_path, ", values = [1, 2, 3, 4]", (21824, 22280), "uint16", nodata=0, fill=1)

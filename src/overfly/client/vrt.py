@@ -16,6 +16,8 @@ VRT_SIGN = b"<!-- The parts of an Overfly order -->"
 _MOST_PIXELS_ACROSS = 2**30
 _TYPES = {"uint8": "Byte", "uint16": "UInt16", "uint32": "UInt32", "uint64": "UInt64"}
 _COLOURS = "red", "green", "blue"
+_EMPTY_BANDS = {"no near infrared": "near infrared"}
+"""The name of a band that a part's scenes lack, and its name in the parts that have it."""
 
 
 class _Part(NamedTuple):
@@ -34,7 +36,8 @@ def vrt_of(products: Sequence[Path]) -> bytes | None:
     if not all(it.suffix != ".geojson" and it.with_suffix(".json").exists() for it in products):
         return None
     parts = list(map(_part, products))
-    if len(parts) < 2 or len({tuple(band["name"] for band in part.bands) for part in parts}) > 1:
+    kinds = {tuple(_EMPTY_BANDS.get(band["name"], band["name"]) for band in part.bands) for part in parts}
+    if len(parts) < 2 or len(kinds) > 1:
         return None
     parts = [part._replace(west=beside(part.west, parts[0].west)) for part in parts]
     west, north = min(part.west for part in parts), max(part.north for part in parts)
@@ -50,8 +53,9 @@ def vrt_of(products: Sequence[Path]) -> bytes | None:
     _add(root, "SRS", "EPSG:4326", dataAxisToSRSAxisMapping="2,1")
     _add(root, "GeoTransform", f"{west!r}, {per_column!r}, 0, {north!r}, 0, {-per_row!r}")
     for index in range(len(parts[0].bands)):
-        band, is_rescaled = _band(root, index, [part.bands[index] for part in parts])
-        for part in parts:
+        having = [part for part in parts if part.bands[index]["name"] not in _EMPTY_BANDS] or parts
+        band, is_rescaled = _band(root, index, [part.bands[index] for part in having])
+        for part in having:
             source, own = _add(band, "ComplexSource"), part.bands[index]
             _add(source, "SourceFilename", part.name, relativeToVRT=1)
             _add(source, "SourceBand", index + 1)

@@ -1,11 +1,13 @@
 """What the parts of one order desk share."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from overfly.desk.books import Books
 from overfly.desk.ground_control import GroundControl
 from overfly.desk.lookout import Lookout
 from overfly.desk.worker import Worker
+from overfly.imaging.camera import Earth
 from overfly.model.calls.principal import FIRST_OPERATOR, Principal
 from overfly.security.tokens import Tokens
 
@@ -18,6 +20,8 @@ class Desk:
     tokens: Tokens
     worker: Worker
     lookout: Lookout
+    open_scenes: Callable[[], Earth | None] = lambda: None
+    """Opens the fleet's own imagery, if it has any, for one request."""
 
     async def acting_for(self, owner: str, name: str | None = None) -> Principal | None:
         """Return the rights that an owner has now, or None if no token of theirs may order, or none with `name`."""

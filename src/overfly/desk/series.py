@@ -38,8 +38,10 @@ def with_baseline(standing: StandingOrder, epoch: datetime) -> StandingOrder:
 
 def with_series(old: StandingOrder, new: StandingOrder, *, has_other_area: bool) -> StandingOrder:
     """Return an edited standing order, in a new series if its products will have other pixels or another baseline."""
-    is_as_fine = (old.terms.tile_mb, old.terms.pixel_m) == (new.terms.tile_mb, new.terms.pixel_m)
-    is_alike = is_as_fine and _baseline(old.terms) == _baseline(new.terms)
+    was, now = old.terms, new.terms
+    # An order of release 0.4.0 has only its `tile_mb` to show for its resolution.
+    is_as_fine = was.pixel_m == now.pixel_m if was.pixel_m else was.tile_mb == now.tile_mb
+    is_alike = is_as_fine and _baseline(was) == _baseline(now)
     return new if is_alike and not has_other_area else replace(new, series=old.series + 1)
 
 

@@ -55,11 +55,11 @@ class Earth(Protocol):
     def unstated(self, grid: Grid, time_s: float, *, earlier: bool = False) -> NDArray[np.bool_]:
         """Return the pixels whose scene does not state its cloud: that of `seen` at that time, or that of `earlier`."""
 
-    def lacks_infrared(self, grid: Grid, time_s: float) -> bool:
-        """Return whether a capture of that time shows any scene that has no near infrared."""
+    def lacks_infrared(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
+        """Return the pixels in which a capture of that time shows a scene that has no near infrared."""
 
     def may_lack_infrared(self, grid: Grid, time_s: float) -> bool:
-        """Return whether there is such a scene, even if later ones hide it in every pixel of `grid`."""
+        """Return whether there is any such scene, even if later ones hide it in every pixel of `grid`."""
 
     def as_of_s(self, time_s: float) -> float:
         """Return a time with the same `cloudless` and `clouded`, which is the same for as many times as is known."""

@@ -30,7 +30,7 @@ from overfly.imaging.encoding import decode, encode, is_capture, lineage_of, mak
 from overfly.imaging.extent import extent_of
 from overfly.imaging.feature_collection import write_collection
 from overfly.imaging.grid import LONGEST_DEG_M, Grid, grid_over, union, wrap_lon
-from overfly.imaging.infrared import without_stand_in
+from overfly.imaging.infrared import with_infrared_stated, without_stand_in
 from overfly.imaging.joining import join
 from overfly.imaging.making import Making, making_after
 from overfly.imaging.operations import Context, mosaic, orthorectify
@@ -51,7 +51,7 @@ from overfly.imaging.raster import (
     blank,
     filled,
 )
-from overfly.imaging.registry import BUILT_IN, check_signature, find_operation, not_installed
+from overfly.imaging.registry import BUILT_IN, check_signature, find_operation, not_installed, unload
 from overfly.imaging.sightings import joined
 from overfly.imaging.stored import RASTER_TAG, as_stored
 from overfly.imaging.streamed import StreamedCapture, stream_capture
@@ -202,12 +202,10 @@ class Imager:
         def run_plug_in(inputs: list[Any], context: Context) -> Result:
             faulthandler.enable()
             inputs = [as_ordered_for(cost, it, context) for it in inputs]
-            operation, given = (
-                find_operation(call.op),
-                replace(context, keeps_resolution=cost.yields == "detections"),
-            )
+            given = replace(context, keeps_resolution=cost.yields == "detections")
 
             def attempt(read: Sequence[Any]) -> Result:
+                operation = find_operation(call.op)
                 try:
                     result: object = operation(read, given, **self._arguments(call))
                 except SceneUnreadable:  # That is not the plug-in's fault, and may pass.
@@ -218,7 +216,7 @@ class Imager:
                     raise OverflyError(f"the plug-in for {call.op} failed: {what}") from error
                 return check(call.op, result, cost, context, _shots_of(inputs), input_bytes)
 
-            plain = without_stand_in(call.op, attempt, inputs)
+            plain = without_stand_in(call.op, attempt, inputs, partial(unload, call.op))
             if cost.each_tile and isinstance(plain, Detections):
                 return replace(plain, detector=_detector(self._name_of(call), inputs))
             return as_ordered_of(call.op, plain, context)
@@ -300,9 +298,7 @@ class Imager:
         return result
 
     def _photograph(self, shot: Shot, pixels: int) -> Raster:
-        raster = photograph(self._earth, _in_floats(shot), pixels)
-        if self._earth.lacks_infrared(raster.grid, shot.time_s):
-            raster = replace(raster, shots=(replace(raster.shots[0], lacks_infrared=True),))
+        raster = with_infrared_stated(photograph(self._earth, _in_floats(shot), pixels), self._earth)
         if not isinstance(self._earth, conditions.Conditions) or self._earth.darkness(
             raster.grid, shot.time_s
         ):
@@ -332,7 +328,7 @@ class Imager:
         )
         is_raster = isinstance(result, Raster)
         if isinstance(result, Raster):
-            result = as_stored(result) if product else replace(result, quality=None)
+            result = as_stored(result) if product else replace(result, quality=None, unmeasured=None)
         if product and isinstance(result, Layers) and any(it.wanted for it in result.shots):
             result = _cropped_to_wanted(result)
         if is_clipped:
@@ -429,8 +425,13 @@ def _earth_of(fleet: Fleet) -> Earth:
 
 
 def _surface_of(fleet: Fleet) -> Earth:
+    return scenes_of(fleet) or Terrain()
+
+
+def scenes_of(fleet: Fleet) -> Earth | None:
+    """Return the fleet's own imagery, if it has any."""
     if not fleet.scenes:
-        return Terrain()
+        return None
     from overfly.imaging.imagery import Imagery  # loads GDAL, which other fleets can do without
 
     return Imagery(fleet.scenes, fleet.epoch, fleet.settings.scene)

@@ -89,10 +89,13 @@ class Imagery:
     def may_lack_infrared(self, grid: Grid, time_s: float) -> bool:
         return any(scene.lacks_infrared for _, scene in self._overlapping(grid, time_s))
 
-    def lacks_infrared(self, grid: Grid, time_s: float) -> bool:
-        if len(kinds := {scene.lacks_infrared for _, scene in self._overlapping(grid, time_s)}) < 2:
-            return any(kinds)
-        return any(scene.lacks_infrared for scene, _, _ in self._on_top(grid, time_s))
+    def lacks_infrared(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
+        """If all the scenes lack it, so does the ground outside them."""
+        kinds = {scene.lacks_infrared for _, scene in self._overlapping(grid, time_s)}
+        found = np.full((grid.height, grid.width), kinds == {True})
+        for scene, _, is_on_top in self._on_top(grid, time_s) if len(kinds) > 1 else ():
+            found[is_on_top] = scene.lacks_infrared
+        return found
 
     def unstated(self, grid: Grid, time_s: float, *, earlier: bool = False) -> NDArray[np.bool_]:
         """Where no scene is earlier, the one that is shown counts."""

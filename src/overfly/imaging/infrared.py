@@ -10,44 +10,104 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from overfly.imaging.camera import Earth
 from overfly.imaging.encoding import encode
-from overfly.imaging.raster import NEAR_INFRARED, Raster, Result
-from overfly.imaging.windows import infrared_gaps
+from overfly.imaging.raster import NEAR_INFRARED, Raster, Result, as_pixels
+from overfly.imaging.windows import centres, infrared_gaps
 from overfly.model.errors import OverflyError
 
 _SPECKS_APART = 11
+_Run = Callable[[Sequence[Result]], Result]
+_Plane = NDArray[np.uint8]
 
 
-def without_stand_in(op: str, run: Callable[[Sequence[Result]], Result], inputs: Sequence[Result]) -> Result:
+def with_infrared_stated(capture: Raster, earth: Earth) -> Raster:
+    """Return a raw capture whose shot says whether its window lacks near infrared.
+
+    The camera also sees ground around the window. If only that lacks the band, it is cut out, so that no step blends
+    its green into the rest.
+    """
+    grid, area, [shot] = capture.grid, capture.area, capture.shots
+    if not earth.may_lack_infrared(grid, shot.time_s):
+        return capture
+    lacking, (lons, lats) = earth.lacks_infrared(grid, shot.time_s), centres(grid, area.west)
+    wide = abs(grid.lon_per_column) + abs(grid.lon_per_row)
+    tall = abs(grid.lat_per_column) + abs(grid.lat_per_row)
+    is_between = (lons > area.west - wide) & (lons < area.east + wide)
+    if (lacking & is_between & (lats > area.south - tall) & (lats < area.north + tall)).any():
+        return replace(capture, shots=(replace(shot, lacks_infrared=True),))
+    return replace(capture, pixels=as_pixels(np.where(lacking, 0, capture.words)))
+
+
+def without_stand_in(op: str, run: _Run, inputs: Sequence[Result], rewind: Callable[[], None]) -> Result:
     """Return what a plug-in makes of `inputs`, or raise `OverflyError` if that depends on a band which they lack.
 
-    Nothing says which bands a plug-in reads. So it then runs again with a very different stand-in, and must agree.
+    Nothing says which bands a plug-in reads. So it then runs again with very different stand-ins, and must agree.
+    `rewind` undoes what a run has left behind, such as a count or the state of a random generator.
     """
     result = run(inputs)
-    others = [_with_specks(it) if isinstance(it, Raster) and infrared_gaps(it) else it for it in inputs]
-    if all(one is other for one, other in zip(inputs, others, strict=True)):
+    if not any(isinstance(it, Raster) and infrared_gaps(it) for it in inputs):
         return result
-    again = run(others)
-    if isinstance(result, Raster) and isinstance(again, Raster) and result.measure == NEAR_INFRARED:
-        if np.array_equal(result.pixels, again.pixels) and result.has_data.any():
-            return replace(
-                result, measure="measurement"
-            )  # Its fourth band is its own, and must not be emptied.
-        if np.array_equal(result.pixels[..., :3], again.pixels[..., :3]):
-            return result
-    elif encode(result, b"") == encode(again, b""):
-        return result
+
+    def run_afresh(read: Sequence[Result]) -> Result:
+        rewind()
+        return run(read)
+
+    if agreed := _if_agreed(result, run, inputs):
+        return agreed
+    if not _is_same(result, run(inputs)):
+        if agreed := _if_agreed(result, run_afresh, inputs):
+            return agreed
+        if not _is_same(result, run_afresh(inputs)):
+            raise OverflyError(
+                f"the plug-in for {op} gives another result each time that it is called, so it cannot be tried on a "
+                "scene without near infrared. Make its result depend only on its arguments"
+            )
     raise OverflyError(
         f"the plug-in for {op} needs near infrared, and the scene has none. An operator must give it that band"
     )
 
 
-def _with_specks(raster: Raster) -> Raster:
-    """Return a raster whose stand-in is black with white specks, which moves any index, threshold or contrast."""
+def _if_agreed(result: Result, run: _Run, inputs: Sequence[Result]) -> Result | None:
+    """Return `result` if each stand-in gives it too. A fourth band that only passes the stand-in on may differ."""
+    is_same = True
+    for stand_in in (_specks, _white, _ramp):
+        again = run([_with(stand_in, it) if isinstance(it, Raster) else it for it in inputs])
+        if isinstance(result, Raster) and isinstance(again, Raster) and result.measure == NEAR_INFRARED:
+            if not np.array_equal(result.pixels[..., :3], again.pixels[..., :3]):
+                return None
+            is_same &= np.array_equal(result.pixels, again.pixels)
+        elif not _is_same(result, again):
+            return None
+    if is_same and isinstance(result, Raster) and result.measure == NEAR_INFRARED and result.has_data.any():
+        return replace(result, measure="measurement")  # Its fourth band is its own, and must not be emptied.
+    return result
+
+
+def _is_same(one: Result, other: Result) -> bool:
+    return encode(one, b"") == encode(other, b"")
+
+
+def _with(stand_in: Callable[[int, int], _Plane], raster: Raster) -> Raster:
     pixels = raster.pixels.copy()
     for box in infrared_gaps(raster):
-        specks: NDArray[np.uint8] = np.ones(pixels[box].shape[:2], np.uint8)
-        specks[::_SPECKS_APART, ::_SPECKS_APART] = 255
-        pixels[box][..., 3] = specks * (raster.words[box] != 0)
+        pixels[box][..., 3] = stand_in(*raster.words[box].shape) * (raster.words[box] != 0)
     pixels.setflags(write=False)
     return replace(raster, pixels=pixels)
+
+
+def _specks(height: int, width: int) -> _Plane:
+    """Black with white specks moves what looks for dark ground, or for contrast."""
+    specks = np.ones((height, width), np.uint8)
+    specks[::_SPECKS_APART, ::_SPECKS_APART] = 255
+    return specks
+
+
+def _white(height: int, width: int) -> _Plane:
+    """White moves what looks for bright ground, however large that must be."""
+    return np.full((height, width), 255, np.uint8)
+
+
+def _ramp(height: int, width: int) -> _Plane:
+    """A ramp from corner to corner moves what looks for values between two bounds."""
+    return np.add.outer(np.linspace(0.5, 127.5, height), np.linspace(0.5, 127.5, width)).astype(np.uint8)

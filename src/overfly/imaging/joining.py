@@ -1,6 +1,6 @@
 """Joins finished products into one picture. It copies their pixels, so it has their values and their resolution."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -9,9 +9,11 @@ from overfly.imaging.camera import window_of
 from overfly.imaging.change_bands import Quality
 from overfly.imaging.grid import MAX_EMPTY_PIXELS, Bounds, Grid, grid_of, union
 from overfly.imaging.operations import MOST_ENLARGED, Context, drawn_together
-from overfly.imaging.raster import Raster, as_pixels, blank
+from overfly.imaging.raster import Raster, Words, as_pixels, blank
 from overfly.imaging.warp import paint
+from overfly.imaging.windows import infrared_gaps
 
+_MEASURED, _UNMEASURED = 1, 2
 _MOST_GROWTH = 2
 """A picture has at most so many times the pixels that its parts have, or that were planned for it."""
 
@@ -22,12 +24,33 @@ def join(parts: Sequence[Raster], context: Context) -> Raster:
     planned = context.grid_over(area)
     grid = next(_affordable_grids(parts, area, planned), planned)
     picture = drawn_together(parts, parts, grid, grid.bounds, blends=False)
+    if any(map(infrared_gaps, parts)):
+        picture = replace(
+            picture, unmeasured=_copied(parts, map(_infrared_marks, parts), grid) == _UNMEASURED
+        )
     if any(part.quality is None for part in parts):
         return picture
-    reasons = blank(grid)
-    for part in parts:
-        paint(reasons, grid, replace(part, pixels=as_pixels(np.array(part.quality, np.uint32))), blends=False)
+    reasons = _copied(parts, (np.array(part.quality, np.uint32) for part in parts), grid)
     return replace(picture, quality=np.where(picture.has_data, Quality.COMPARED, reasons).astype(np.uint8))
+
+
+def _copied(parts: Sequence[Raster], marks: Iterable[Words], grid: Grid) -> Words:
+    """Return the marks of each part's pixels, in the places that those pixels have in the picture."""
+    canvas = blank(grid)
+    for part, own in zip(parts, marks, strict=True):
+        paint(canvas, grid, replace(part, pixels=as_pixels(own)), blends=False)
+    return canvas
+
+
+def _infrared_marks(part: Raster) -> Words:
+    marks = np.full(part.words.shape, _MEASURED, np.uint32)
+    if gaps := infrared_gaps(part):
+        marks[part.pixels[..., 3] == 0] = (
+            _UNMEASURED  # A part that is a join has gaps beyond its shots' boxes.
+        )
+    for box in gaps:
+        marks[box] = _UNMEASURED
+    return np.asarray(marks * part.has_data)
 
 
 def _affordable_grids(parts: Sequence[Raster], area: Bounds, planned: Grid) -> Iterator[Grid]:

@@ -6,6 +6,7 @@ Each product is the NDVI of its own time less that of the baseline. So the diffe
 import io
 import json
 import math
+from collections.abc import Sequence
 from datetime import datetime
 from itertools import product
 from typing import NamedTuple
@@ -14,13 +15,15 @@ import numpy as np
 import tifffile
 from numpy.typing import NDArray
 
+from overfly.imaging.camera import Earth
 from overfly.imaging.change_bands import DIFFERENCE, GAINED, LEAST_MARKED, LOST, UNCHANGED, Quality
 from overfly.imaging.cog import write_cog
 from overfly.imaging.grid import Grid
 from overfly.imaging.product import describe
 from overfly.imaging.provenance import Provenance
-from overfly.imaging.raster import QUALITY, Band, Layers
-from overfly.imaging.windows import centres
+from overfly.imaging.raster import QUALITY, Band, Layers, Shot, Words
+from overfly.imaging.vegetation import may_be_haze
+from overfly.imaging.windows import centres, covered_by, part_of
 from overfly.model.errors import InputError
 
 LOOKS_TAG, REMOVED_TAG = "OVERFLY_LAST_LOOKS", "OVERFLY_REMOVED_LOOKS"
@@ -49,6 +52,13 @@ class _Counts(NamedTuple):
         return np.asarray(self.values[rows * is_on_it, columns * is_on_it] * is_on_it)
 
 
+class _Look(NamedTuple):
+    """What a product's captures saw at some pixels, and whether the scene of each leaves its cloud unstated."""
+
+    seen: Words
+    is_unstated: NDArray[np.bool_]
+
+
 class NewChange:
     """What is new in one product. Give it the earlier products, the latest first, while it `wants_more`.
 
@@ -56,7 +66,9 @@ class NewChange:
     from 1. A pixel that none of them saw has 0 there, and is compared with the baseline.
     """
 
-    def __init__(self, data: bytes) -> None:
+    def __init__(self, data: bytes, scenes: Earth | None = None) -> None:
+        """`scenes` is the fleet's own imagery, if it has any. A product no longer has the colours that tell haze."""
+        self._scenes = scenes
         self._about, self._grid, values = _read(data)
         self._values = np.dstack([values, np.zeros(values.shape[:2], np.uint8)])
         self._own = _Counts(self._grid, values[..., 3])
@@ -73,7 +85,7 @@ class NewChange:
         self._removed.append(key)
 
     def look_back_to(self, key: str, data: bytes) -> None:
-        _, grid, values = _read(data)
+        about, grid, values = _read(data)
         earlier, (rows, columns) = _Counts(grid, values[..., 3]), self._open
         lons, lats = centres(self._grid, self._grid.lon)
         then = earlier.at(lons[0, columns], lats[rows, 0])
@@ -89,6 +101,11 @@ class NewChange:
         pixels[:, 3], pixels[:, 5] = (UNCHANGED + gains).clip(1, 255), len(self._looks)
         is_shifted = _may_be_shifted(earlier, self._own, lons[0, columns[marked]], lats[rows[marked], 0])
         pixels[marked[is_shifted], :5] = 0, 0, 0, 0, Quality.UNRESOLVED
+        if self._scenes and len(marked := marked[~is_shifted]):
+            at = rows[marked], columns[marked]
+            looks = (_look(self._scenes, it.shots, self._grid, at) for it in (about, self._about))
+            is_hazy = _may_be_hazy(*looks, is_gain=gains[marked] > 0)
+            pixels[marked[is_hazy], :5] = 0, 0, 0, 0, Quality.HAZE
         self._values[rows, columns] = pixels
 
     def as_cog(self, epoch: datetime) -> bytes:
@@ -96,6 +113,32 @@ class NewChange:
         tags = {LOOKS_TAG: json.dumps(self._looks), REMOVED_TAG: json.dumps(self._removed)}
         is_sparse = 2 * np.count_nonzero(self._values[..., 4]) < self._values[..., 4].size
         return write_cog(layers, bytes.fromhex(self._about.lineage), epoch, sparse=bool(is_sparse), tags=tags)
+
+
+def _look(scenes: Earth, shots: Sequence[Shot], grid: Grid, at: tuple[NDArray[np.intp], ...]) -> _Look:
+    look = _Look(np.zeros(len(at[0]), np.uint32), np.zeros(len(at[0]), np.bool_))
+    for shot in shots:
+        for rows, columns in covered_by(shot, grid):
+            is_in = (
+                (at[0] >= rows.start)
+                & (at[0] < rows.stop)
+                & (at[1] >= columns.start)
+                & (at[1] < columns.stop)
+            )
+            if is_in.any():
+                part, own = (
+                    part_of(grid, rows, columns),
+                    (at[0][is_in] - rows.start, at[1][is_in] - columns.start),
+                )
+                look.seen[is_in] = scenes.seen(part, shot.time_s)[own]
+                look.is_unstated[is_in] = scenes.unstated(part, shot.time_s)[own]
+    return look
+
+
+def _may_be_hazy(then: _Look, now: _Look, *, is_gain: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """Return the differences that haze may explain: over the later look for a loss, and over the earlier for a gain."""
+    has_lifted = then.is_unstated & may_be_haze(now.seen, then.seen)
+    return np.where(is_gain, has_lifted, now.is_unstated & may_be_haze(then.seen, now.seen))
 
 
 def _may_be_shifted(earlier: _Counts, later: _Counts, lons: _Degrees, lats: _Degrees) -> NDArray[np.bool_]:

@@ -127,6 +127,8 @@ class Raster(Struct, frozen=True):
     """Its `grains_deg`, if it was made of larger pixels than its own. Overfly fills this in where it matters."""
     quality: NDArray[np.uint8] | None = None
     """Why each pixel of a `change` has no data. Only a product keeps this, as its fifth band."""
+    unmeasured: NDArray[np.bool_] | None = None
+    """The pixels of a join to which their part gave no near infrared. In any other raster, the shots tell."""
 
     @property
     def grains_deg(self) -> dict[Shot, float]:

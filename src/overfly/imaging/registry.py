@@ -1,6 +1,7 @@
 """Operations by name: the four built in, and plug-ins from the entry point group `overfly.operations`."""
 
 import inspect
+import sys
 from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from functools import cache
@@ -45,6 +46,14 @@ def find_operation(name: str) -> Operation:
             "Mend or reinstall that package."
         ) from error
     return operation
+
+
+def unload(name: str) -> None:
+    """Have `find_operation` import a plug-in's package anew, so that it starts from the state of its first call."""
+    package = installed_plug_ins()[name].module.partition(".")[0]
+    for module in [it for it in sys.modules if it.partition(".")[0] == package]:
+        del sys.modules[module]
+    find_operation.cache_clear()
 
 
 def check_signature(name: str, operation: Operation, parameters: Mapping[str, object]) -> None:

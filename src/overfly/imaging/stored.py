@@ -27,8 +27,8 @@ def as_stored(raster: Raster) -> Layers:
         layers = replace(layers, values=values, nodata=nodata)
     if gaps := infrared_gaps(raster):
         layers = replace(layers, values=layers.values.copy())
-        for box in gaps:
-            layers.values[box][..., BANDS - 1] = layers.nodata
+        for gap in gaps if raster.unmeasured is None else [raster.unmeasured]:
+            layers.values[..., BANDS - 1][gap] = layers.nodata
     return layers
 
 

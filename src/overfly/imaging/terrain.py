@@ -100,10 +100,11 @@ class Terrain:
     def unstated(self, grid: Grid, time_s: float, *, earlier: bool = False) -> NDArray[np.bool_]:
         return np.zeros((grid.height, grid.width), np.bool_)
 
-    def lacks_infrared(self, grid: Grid, time_s: float) -> bool:
-        return False
+    def lacks_infrared(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
+        return np.zeros((grid.height, grid.width), np.bool_)
 
-    may_lack_infrared = lacks_infrared
+    def may_lack_infrared(self, grid: Grid, time_s: float) -> bool:
+        return False
 
     def tags(self, grid: Grid, time_s: float) -> dict[str, str]:
         return {}

@@ -16,7 +16,7 @@ from overfly.desk import series
 from overfly.desk.desk import Desk
 from overfly.desk.routes import requests
 from overfly.imaging.new_change import NewChange
-from overfly.model.errors import NotFound, Refused, Unavailable
+from overfly.model.errors import NotFound, Refused, SceneUnreadable, Unavailable
 from overfly.model.jobs.job_format import GEOTIFF
 from overfly.orders.baselines import tiles_in
 from overfly.orders.order import Order, Part
@@ -56,7 +56,7 @@ async def _new_in(desk: Desk, order: Order, index: int) -> bytes:
     own = order.parts[index].job
     if (product := await _product(desk, own)) is None:
         raise HTTPException(410, f"the product of {own!r} has been deleted, or has expired")
-    new = await _made(own, partial(NewChange, product))
+    new = await _made(own, partial(NewChange, product, await asyncio.to_thread(desk.open_scenes)))
     for part in await _looks_before(desk, order, index):
         if not new.wants_more:
             break
@@ -107,6 +107,8 @@ async def _made(key: str, make: Callable[[], _T]) -> _T:
         return await asyncio.to_thread(make)
     except MemoryError:
         raise Unavailable("this site is short of memory; ask again, here or at another site") from None
+    except SceneUnreadable as error:
+        raise Unavailable(str(error)) from None
     except Exception as error:
         raise Refused(
             f"the product of {key!r} cannot be read ({error}); delete it to go on without it"

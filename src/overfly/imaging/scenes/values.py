@@ -105,10 +105,13 @@ def check_cloud_values(file: rasterio.DatasetReader, mask: CloudMask) -> None:
         set(np.linspace(0, max(size - _SAMPLE_SIDE, 0), _PATCHES, dtype=int).tolist())
         for size in (file.width, file.height)
     )
-    patches = (
-        file.read(mask.band, window=Window(*at, _SAMPLE_SIDE, _SAMPLE_SIDE)) for at in product(*starts)
-    )
-    found = np.unique(np.concatenate([patch.ravel() for patch in patches]))
+    patches = (file.read(window=Window(*at, _SAMPLE_SIDE, _SAMPLE_SIDE)) for at in product(*starts))
+    sample = np.hstack([patch.reshape(file.count, -1) for patch in patches])
+    found, others = np.unique(sample[mask.band - 1]), np.delete(sample, mask.band - 1, axis=0)
+    # Fill has a mark of its own, such as Landsat's 1, which says nothing of how cloud is marked.
+    on_ground = sample[
+        mask.band - 1, (np.isfinite(others) & (others != 0) & (others != file.nodata)).any(axis=0)
+    ]
     marks = found[np.isfinite(found) & (found != 0) & (found != (file.nodata or 0))]
     seen = f"has values such as {', '.join(f'{it:g}' for it in marks[:6])} in band {mask.band}"
     key = f"cloud = {{ band = {mask.band}, {_CLASSES_KEY}"
@@ -123,7 +126,7 @@ def check_cloud_values(file: rasterio.DatasetReader, mask: CloudMask) -> None:
         mask.values
         and len(marks)
         and max(mask.values) < 256 < np.median(marks)
-        and not np.isin(mask.values, found).any()
+        and not np.isin(mask.values, on_ground).any()
     ):
         raise Unsettled(f"{seen}, which are flags. `values` must list whole values, and not bits", key)
 

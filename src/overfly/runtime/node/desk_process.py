@@ -103,6 +103,7 @@ def _run_desk() -> None:
     from overfly.desk.ground_control import GroundControl
     from overfly.desk.lookout import Lookout
     from overfly.desk.worker import Worker
+    from overfly.imaging.imager import scenes_of
 
     connection = socket.socket(fileno=sys.stdin.fileno())
     listening, reading = socket.recv_fds(connection, 1, 2)[1]
@@ -122,6 +123,7 @@ def _run_desk() -> None:
             Tokens(records, start.token, upgrade=token_upgrade),
             Worker(),
             Lookout(fleet, records),
+            lambda: scenes_of(fleet),
         )
         await asyncio.gather(_hear_api_process(records), serve(desk, listener, Path(start.catalogue)))
 

@@ -1,0 +1,13 @@
+# A joined picture had a line of green as near infrared
+
+**Mechanism.** Imaging. **Harm.** Wrong answer.
+
+**How it showed.** No part had such a pixel, but the join had a column of them along a tile that lacks the band.
+
+**Found by.** Independent testing of the fixes to stated pixels (model-run).
+
+**Cause.** Reading a part put green back into a box on the part's grid. Writing the join emptied a box on the join's grid, and the two differ by a pixel.
+
+**Fix.** A join copies which pixels were not measured, just as it copies their values.
+
+**Test.** `test_a_join_has_just_the_near_infrared_of_its_parts`.

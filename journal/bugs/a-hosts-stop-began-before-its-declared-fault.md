@@ -9,7 +9,7 @@
 **Cause.** The record shows the site's last event at 4,880 s, and missed contacts with all of that host's nodes from 4,932 s on. Its reboot was declared at 5,051 s, when the launcher had exited.
 A host freezes its nodes at once and then takes over a second to end. A declared fault had only `from`, by which it holds, so an operator could not say that.
 
-**Fix.** A line of `--host-faults` may have `struck`, the time just before the fault was begun. The check takes the fault for a cause from then on, and still requires the nodes to be silent from `from` on. With that time put into the failed record, every promise holds.
+**Fix.** A line of `--host-faults` may have `struck`, the time just before the fault was begun. The check takes the fault for a cause from then on, and still requires the nodes to be silent from `from` on. A review (model-run) found that span unbounded, and it may now be a minute at most. With that time put into the failed record, every promise holds.
 
 **Dropped.** The host could log when it has frozen its nodes, which needs no operator. But the host that stops for an upgrade runs the earlier release, and a machine that is shut down logs nothing.
 A wider tolerance before every fault would have excused failures that had no cause.

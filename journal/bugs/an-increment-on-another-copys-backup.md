@@ -14,6 +14,8 @@ What the earlier backup left out as deleted or expired must be gone in this flee
 **Earlier backups** have no digest. To refuse them would have stopped every nightly script at the upgrade, so the first increment on one saves the archive's segments again, and only the products that the series lacks. That also closes a gap that the series already had.
 The digests cannot be worked out from a backup's files, since expiry thins the histories and releases add fields.
 
-**Cost.** A backup reads the segments' digests once, and an increment twice.
+The first form asked for the digest by a call of its own at the end, and so could not back up a fleet that still ran 0.4.0, as independent testing (model-run) found. The snapshot now has it.
+
+**Cost.** Each snapshot reads the segments' digests.
 
 **Test.** `test_no_increment_follows_a_backup_of_a_copy_that_has_gone_another_way`, and the three tests after it.

@@ -65,7 +65,17 @@ class Api(Client):
     def snapshot(self) -> Snapshot:
         jobs = tuple(Change(cursor, record) for cursor, record in enumerate(self.records.values()))[1:]
         tokens = (TokenHash("00" * 32, Principal("ada", "analyst")),)
-        snapshot = Snapshot("small", small().epoch, 10, 1, jobs, (), tokens, era=self.era)
+        snapshot = Snapshot(
+            "small",
+            small().epoch,
+            10,
+            1,
+            jobs,
+            (),
+            tokens,
+            era=self.era,
+            archive_sha256=self.archive_digest(1),
+        )
         return replace(snapshot, fleet_id=self.fleet_id, trail=dict.fromkeys(TOPICS, 0) | {"tokens": 1})
 
     def trail(self, query: object = None) -> Iterator[TrailEntry]:

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from overfly.backup.folder import Backup, DamagedBackup, product_name, write_manifest
+from overfly.backup.folder import Backup, DamagedBackup, product_name
 from overfly.backup.lost_folders import Leftovers
 from overfly.backup.take import take_backup
 from overfly.model.calls.backup import SavedJob, Snapshot
@@ -24,7 +24,12 @@ class NextDay(Removing):
         self.lost = {"archived", "recent"}
 
     def snapshot(self) -> Snapshot:
-        return replace(super().snapshot(), segments=2, jobs=super().snapshot().jobs[1:])
+        return replace(
+            super().snapshot(),
+            segments=2,
+            archive_sha256=self.archive_digest(2),
+            jobs=super().snapshot().jobs[1:],
+        )
 
     def segment(self, number: int) -> list[SavedJob]:
         assert number == 2
@@ -103,8 +108,8 @@ def test_an_increment_has_a_product_of_which_a_copy_had_made_another_under_that_
 
 
 def test_an_increment_saves_the_archive_again_if_the_earlier_backup_has_no_digest(tmp_path: Path) -> None:
-    earlier = take_backup(Api(), tmp_path / "0")
-    write_manifest(earlier.folder, replace(earlier.manifest, archive_sha256=""))
+    (old := Api()).archive_digest = lambda _: ""  # So does a fleet of an earlier release answer.
+    earlier = take_backup(old, tmp_path / "0")
     take_backup(OtherCopy(), tmp_path / "1", after=earlier.folder)
     backup = Backup.verified(tmp_path / "1")
     assert products_in(backup) == {key: product_of(key) for key in ("other", "recent", "under way")}

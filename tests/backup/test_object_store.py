@@ -9,7 +9,10 @@ import tomli_w
 from msgspec.structs import asdict
 
 from overfly.backup.lost_folders import find_leftovers
+from overfly.ground.products.known_stores import StoreRecord
 from overfly.ground.products.objects import NO_OWNER, name_of
+from overfly.ground.records.schema import STORES
+from overfly.model import codec
 from overfly.model.errors import InputError
 from overfly.runtime.node.disk import SqliteDisk
 from tests.backup import test_since_the_backup
@@ -36,6 +39,16 @@ def test_the_restored_fleet_gets_a_copy_of_its_own(tmp_path: Path, server: Plain
     server.objects[name_of(owner, "later", delivered("later").delivery, 0)] = product_of("later")
     fleet = NewFleet(tmp_path, find_leftovers(disks=[tmp_path / "lost"]))
     assert fleet.product("later") == product_of("later") and len(server.objects) == 1
+
+
+def test_a_store_that_only_the_records_name_is_asked_too(tmp_path: Path) -> None:
+    with plain_server(tmp_path) as server:
+        server.objects[name_of(NO_OWNER, "later", delivered("later").delivery, 0)] = product_of("later")
+        stores = {STORES: codec.encode(StoreRecord().with_filled(server.settings))}
+        site(tmp_path / "lost/one", recent=[delivered("later")], also=stores)
+        assert NewFleet(tmp_path, find_leftovers(disks=[tmp_path / "lost"])).product("later") == product_of(
+            "later"
+        )
 
 
 def test_a_job_whose_product_the_store_lacks_is_not_called_delivered(

@@ -177,6 +177,14 @@ def test_a_restore_keeps_a_spared_product_unless_it_is_shown_to_have_expired_sin
     assert fates(backup, tmp_path / "data", left, "archived", "recent") == [fate, "expired"]
 
 
+def test_a_log_that_does_not_say_what_was_spared_leaves_that_to_the_disks(tmp_path: Path) -> None:
+    backup, horizon = take_backup(Api(), tmp_path / "backup"), Horizon(6, spared=frozenset({"archived"}))
+    site(tmp_path / "lost/site", also={HEAD: codec.encode(Head(horizon=horizon))})
+    log(tmp_path / "logs", {"event": "expired", "products_s": 6, "jobs_s": 0, "era": 0})
+    left = find_leftovers(disks=[tmp_path / "lost"], events=[tmp_path / "logs"])
+    assert fates(backup, tmp_path / "data", left, "archived", "recent") == [None, "expired"]
+
+
 def test_an_increment_has_a_spared_product_that_had_expired_in_another_copy(tmp_path: Path) -> None:
     take_backup(Removing(horizon_s=6), tmp_path / "0")
     take_backup(Sparing(), tmp_path / "1", after=tmp_path / "0")

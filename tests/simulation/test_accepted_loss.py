@@ -321,10 +321,10 @@ def test_a_product_that_a_salvage_brings_back_after_an_accepted_loss_gets_a_reco
 
 
 def test_a_job_that_is_found_again_by_its_product_has_its_owner(tmp_path: Path) -> None:
-    stage, ada = Stage(tmp_path), Principal("ada", "analyst")
-    stage.run(300)
-    stage.world.machines[stage.leader()].core.service.submit(chain(), ada)
+    stage, ada = Stage(tmp_path, chain("other")), Principal("ada", "analyst")
     stage.until("delivered")
+    stage.world.machines[stage.leader()].core.service.submit(chain(), ada)
+    stage.until("delivered", job="a")
     stage.run(600)
     lose_the_records(stage)
     stage.run(1800)

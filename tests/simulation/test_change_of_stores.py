@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from overfly.ground.products.known_stores import filled_in
+from overfly.ground.products.known_stores import filled_stores
 from overfly.ground.records.schema import STORES
 from overfly.model.fleets.product_store import ProductStoreSettings
 from overfly.simulation.object_store import Bucket
@@ -34,7 +34,9 @@ def restart_on(stage: Stage, store: ProductStoreSettings | None, *sites: str) ->
 
 
 def filled(stage: Stage) -> list[str]:
-    return filled_in({STORES: answer(stage, core(stage).host.records.get(STORES)).value})
+    return [
+        it.url for it in filled_stores({STORES: answer(stage, core(stage).host.records.get(STORES)).value})
+    ]
 
 
 def test_no_copy_is_given_up_until_the_last_site_reads_the_store(tmp_path: Path) -> None:
@@ -105,6 +107,16 @@ def test_an_old_store_that_is_down_is_named_and_waited_for_though_both_receipts_
     old.is_down = True
     assert answers(stage) == {product} and stage.all("failure", kind="product_lost") == []
     assert filled(stage) == [NEW.url]
+
+
+def test_an_old_store_that_lacks_its_objects_for_a_while_is_not_forgotten(tmp_path: Path) -> None:
+    product = until_moved(stage := staged(tmp_path))
+    objects, stage.world.bucket.objects = stage.world.bucket.objects, {}
+    restart_on(stage, NEW, *stage.world.fleet.sites)
+    stage.run(A_SWEEP_S)
+    stage.world.bucket.objects = objects
+    stage.run(2 * A_SWEEP_S)
+    assert answers(stage) == {product} and filled(stage) == [NEW.url]
 
 
 def test_another_name_for_the_same_store_is_not_taken_for_a_rival(tmp_path: Path) -> None:

@@ -4,11 +4,14 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from msgspec.structs import replace
 
+from overfly.ground.records.schema import HEAD, head_of
 from overfly.imaging.imager import Imager
+from overfly.model import codec
 from overfly.model.calls.listing import Query
 from overfly.model.calls.principal import FIRST_OPERATOR, Principal
-from overfly.model.jobs.expiry import ExpiryChange
+from overfly.model.jobs.expiry import ExpiryChange, Horizon
 from tests.simulation.reading import Reading, reader
 from tests.simulation.stage import SUBMITTED_S, chain
 from tests.swarm.jobs import Json
@@ -169,6 +172,17 @@ def test_a_delivered_product_is_read_while_every_satellite_is_down(tmp_path: Pat
     stage.run(1500)
     assert {stage.record(key).status for key in "abcd"} == {"delivered"}
     assert not stage.all("replanned")
+
+
+def test_a_product_that_is_spared_no_more_stays_unless_the_horizon_has_passed_it(tmp_path: Path) -> None:
+    stage = Reading(tmp_path)
+    stage.run(2 * ARCHIVED_S)
+    for spared in ({"west"}, ()):
+        head = head_of(stage.world.cluster.get(HEAD))
+        moved = codec.encode(replace(head, horizon=Horizon(spared=frozenset(spared))))
+        stage.world.cluster.commit({}, {HEAD: moved}, ())
+        stage.run(1800)
+    assert stage.ask(stage.leader(), "product", "west").code == 200 and not stage.all("failure")
 
 
 def test_a_refused_reader_holds_nothing_and_is_told_a_deadline_that_fits(tmp_path: Path) -> None:

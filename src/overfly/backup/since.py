@@ -21,6 +21,7 @@ from overfly.backup.lost_folders import Leftovers
 from overfly.backup.mention import Mention, news_in
 from overfly.backup.stored import save_stored
 from overfly.backup.survivors import Survivors
+from overfly.ground.products.known_stores import filled_stores
 from overfly.ground.records.carrying_over import bare_record, carried_over, is_own
 from overfly.ground.records.schema import pack
 from overfly.model.errors import InputError
@@ -40,7 +41,6 @@ class Since:
         self._horizons = {backup.manifest.era: backup.manifest.horizon}
         self.tombstones = {record.key: record for record in self._saved.values() if record.removed}
         """The tombstones that have been read. One may be all that is left of its job."""
-        self._store = fleet.settings.product_store if left.restores_endings else None
         self._removers: set[Path] = set()
         """The folders and logs that show a removal which the backup does not."""
         self._homes = left.homes_of_logs()
@@ -51,7 +51,7 @@ class Since:
         backup, data = self._backup, self._data
         recent = (job.history for job in backup.recent_jobs() if not job.history.record.ended)
         under_way = [Mention.of_record(backup.folder, history.record, pack(history)) for history in recent]
-        logged, logged_s, names, deleted, horizons = read_logs(left.logs, backup.manifest.horizon.spared)
+        logged, logged_s, names, deleted, horizons, times_passed = read_logs(left.logs)
         for log, name in names:
             disks.kinship.note(self._homes[log], [("name", name)])
         taken_s = backup.manifest.mission_s
@@ -62,9 +62,17 @@ class Since:
         mentions = chain(disks.mentions(fleet), under_way, logged, only_products)
         self._news = news_in(self._noted(mentions, disks.kinship), self._saved, backup.manifest.era)
         self._note_removals(deleted, (*disks.horizons, *horizons))
+        self._note_removals(
+            (),
+            ((log, era, replace(it, spared=self._horizon_of(era).spared)) for log, era, it in times_passed),
+        )
         kin = disks.kinship.kin_of(backup, left.vouched)
         self._refuse_strangers(kin, {self._homes[log] for log, _ in names})
         self.later = later_records(backup, (it for it in disks.records if it.folder in kin))
+        filled = (its for copy in self.later.copies for its in filled_stores(copy.records))
+        stores = filter(None, (fleet.settings.product_store, *filled)) if left.restores_endings else ()
+        self._stores = {store.url: store for store in reversed(list(stores))}
+        """The object stores that may have a product, by URL. Of two tables for one store, the fleet file's counts."""
         records = [mention.record for mentions in self._news.values() for mention in mentions]
         self._products: dict[JobId, list[Delivery]] = {}
         self._files: dict[str, str] = {}
@@ -127,14 +135,15 @@ class Since:
     def _common_horizon(self, jobs: Iterable[JobRecord]) -> Horizon:
         """Return the latest horizon that expires nothing which the jobs' own horizons spare."""
         latest = self._horizon_of(FIRST_ERA)
-        products_s, jobs_s, spared = latest.products_s, latest.jobs_s, set()
+        products_s, jobs_s, spared = latest.products_s, latest.jobs_s, list[JobRecord]()
         for job in jobs:
             if job.key in (own := self._horizon_of(job.era)).spared:
-                spared.add(job.key)
+                spared.append(job)
             if job.ended_s is not None and not own.has_passed_job(job):
                 jobs_s = min(jobs_s, job.ended_s)
                 products_s = products_s if own.has_passed(job) else min(products_s, job.ended_s)
-        return replace(latest, products_s=products_s, jobs_s=jobs_s, spared=frozenset(spared))
+        common = replace(latest, products_s=products_s, jobs_s=jobs_s)
+        return replace(common, spared=frozenset(job.key for job in spared if common.has_passed(job)))
 
     def _refuse_strangers(self, kin: set[Path], named: set[Path]) -> None:
         """Raise `InputError` if a folder would add to the backup, and is not known to be of its fleet.
@@ -204,9 +213,9 @@ class Since:
 
     def _copy(self, disks: Survivors, key: str, delivery: Delivery) -> bool:
         path = self._data / product_name(delivery)
-        is_good = disks.save_product(key, delivery, path)
-        if not is_good and self._store is not None:
-            is_good = save_stored(self._store, disks.owners, key, delivery, path)
+        is_good = disks.save_product(key, delivery, path) or save_stored(
+            self._stores.values(), disks.owners, key, delivery, path
+        )
         if is_good:
             self._files[product_name(delivery)] = key
         return is_good

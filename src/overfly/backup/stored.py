@@ -18,9 +18,27 @@ from overfly.model.jobs.job import Delivery
 
 
 def save_stored(
+    stores: Iterable[ProductStoreSettings], owners: Iterable[str], key: str, delivery: Delivery, path: Path
+) -> bool:
+    """Write a product to the file `path`, and return True, if one of the stores has it intact.
+
+    Raise `InputError` if none has, and one has not answered.
+    """
+    errors = []
+    for settings in stores:
+        try:
+            if _save_from(settings, owners, key, delivery, path):
+                return True
+        except InputError as error:
+            errors.append(error)
+    if errors:
+        raise errors[0]
+    return False
+
+
+def _save_from(
     settings: ProductStoreSettings, owners: Iterable[str], key: str, delivery: Delivery, path: Path
 ) -> bool:
-    """Write a product to the file `path`, and return True, if the store has it intact."""
     from overfly.runtime.node.object_store import S3ObjectStore  # its threads do not survive a fork
 
     async def save() -> bool:

@@ -210,7 +210,7 @@ class _Copier:
             self._after,
             snapshot.sites,
             snapshot.numbering,
-            self._client.archive_digest(snapshot.segments),
+            snapshot.archive_sha256,
         )
         files.write_manifest(self._folder, manifest)
 

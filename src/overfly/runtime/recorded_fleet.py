@@ -8,7 +8,7 @@ from contextlib import suppress
 from operator import itemgetter
 from pathlib import Path
 
-from overfly.ground.products.known_stores import filled_in
+from overfly.ground.products.known_stores import filled_stores
 from overfly.ground.products.tenancy import FOLDERS
 from overfly.ground.records.schema import LIVE
 from overfly.model import codec
@@ -31,7 +31,9 @@ def require_store_kept(fleet: Fleet, sites: Iterable[Path], place: Path) -> None
         return
     for site in (site for site in sites if _labels(site, FOLDERS)):
         receipts = (codec.decode(label, Receipt).url for _, label in _labels(site, RECEIPTS))
-        if url := next(receipts, None) or next(iter(filled_in(newest_records([site]))), None):
+        if url := next(receipts, None) or next(
+            (it.url for it in filled_stores(newest_records([site]))), None
+        ):
             raise InputError(
                 f"{place}: has no [overfly.product_store], but products may be only in {url}; put that table back. "
                 "To go back to disks, take a backup, and restore it without the table"

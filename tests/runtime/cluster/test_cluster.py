@@ -174,9 +174,10 @@ def test_the_stop_of_a_host_is_declared_with_the_time_that_it_took(
     path.write_text(json.dumps(stop | {"struck": 1008}))
     assert {(it.struck_s, it.fault.at) for it in read_host_faults(path, bundle, {})} == {(240, 300)}
 
-    path.write_text(json.dumps(stop | {"struck": 1011}))
-    with pytest.raises(InputError, match="line 1: `struck` must lie between"):
-        read_host_faults(path, bundle, {})
+    for wrong in ({"struck": 1011}, {"struck": 1008, "from": 1100}):
+        path.write_text(json.dumps(stop | wrong))
+        with pytest.raises(InputError, match="line 1: `struck` must lie between"):
+            read_host_faults(path, bundle, {})
 
 
 def test_the_clock_follows_a_step_forward_and_stands_through_a_step_back(

@@ -106,6 +106,7 @@ async def _snapshot(site: SiteCore, fleet_id: str, upgrade: Upgrade = no_upgrade
         sites=len(site.fleet.sites),
         trail={topic: count_in(trail.get(count_key(topic))) for topic in TOPICS},
         numbering=Numbering.of(site.fleet),
+        archive_sha256=await _digest_of_first(site, head.count),
     )
 
 
@@ -113,10 +114,14 @@ async def _digest(site: SiteCore, count: int) -> ArchiveDigest | Answer:
     head = head_of(await site.host.records.get(HEAD))
     if not 0 <= count <= head.count:
         return Answer(404, reason=f"there are no {count} segments; the archive has {head.count}")
+    return ArchiveDigest(await _digest_of_first(site, count))
+
+
+async def _digest_of_first(site: SiteCore, count: int) -> str:
     entries = read_all(site.host.records, DIGEST, DIGESTS_PER_READ)
-    digests = digests_in([(entry.key, entry.value) async for entry in entries])
+    digests = digests_in([(entry.key, entry.value) async for entry in entries]) if count else {}
     first = [digests.get(number) for number in range(1, count + 1)]
-    return ArchiveDigest(hashlib.sha256(codec.encode_bare(first)).hexdigest())
+    return hashlib.sha256(codec.encode_bare(first)).hexdigest()
 
 
 async def _segment(site: SiteCore, number: int) -> list[SavedJob] | Answer:

@@ -54,9 +54,10 @@ class StoreRecord(codec.Extensible, frozen=True):
         return [site for site in sites if self.read_by.get(site) != url]
 
 
-def filled_in(records: Mapping[str, bytes]) -> list[str]:
-    """Return the URLs of the stores that have products."""
-    return list(codec.decode(records[STORES], StoreRecord).filled) if STORES in records else []
+def filled_stores(records: Mapping[str, bytes]) -> list[ProductStoreSettings]:
+    """Return the stores that have products."""
+    tables = codec.decode(records[STORES], StoreRecord).filled.values() if STORES in records else ()
+    return [ProductStoreSettings(**table) for table in tables]
 
 
 @dataclass(eq=False)

@@ -127,7 +127,13 @@ class Uploader:
                     yield [uploads.check(key, delivery) for key, delivery in some]
                 after = max(rows)
                 await next_turn(self._host)
-        if stores.is_agreed and stores.others and not uploads.may_have_some_elsewhere and self._has_share():
+        # A product that no store has just now may yet be put back into the one that had it.
+        if (
+            stores.is_agreed
+            and stores.others
+            and not (uploads.may_have_some_elsewhere or uploads.doubted())
+            and self._has_share()
+        ):
             await stores.note_done()
         if urls := ", ".join(store.url for store in stores.others):
             yield [

@@ -89,7 +89,8 @@ class Reaper:
             place = self._place if self._place.era == head.era else _Place(head.era)
             # The walk may have passed these by.
             for key in sorted(place.horizon.spared - head.horizon.spared):
-                self._discard(self._archive.record(key))
+                if (record := self._archive.record(key)) and head.horizon.has_removed(record):
+                    self._discard(record)
             self._move_to(replace(place, horizon=head.horizon))
         with suppress(Unavailable):
             if revision > self._revision:

@@ -52,6 +52,8 @@ class Snapshot(Struct, frozen=True):
     trail: dict[str, int] = {}
     """How many entries each topic of the audit trail has had. The entries can be fetched later."""
     numbering: Numbering | None = None
+    archive_sha256: str = ""
+    """The `ArchiveDigest` of the `segments`."""
 
 
 class ArchiveDigest(Struct, frozen=True):

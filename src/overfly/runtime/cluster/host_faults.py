@@ -23,6 +23,7 @@ from msgspec import Meta, field
 
 from overfly.model.errors import InputError
 from overfly.model.inputs.fields import LARGEST, Table, convert, shown, suggestion
+from overfly.model.timeouts import HUNG_WALL_S
 from overfly.runtime.cluster.credentials import HostBundle
 from overfly.workloads.faults import Fault
 from overfly.workloads.lines import read_json_lines
@@ -64,9 +65,10 @@ def _faults(
     if not cluster.starts.timestamp() <= line.from_s <= (LARGEST if line.until is None else line.until):
         raise InputError(f"{place}: `from` must lie between the cluster's start and `until`; give Unix times")
     struck = line.from_s if line.struck is None else line.struck
-    if not cluster.starts.timestamp() <= struck <= line.from_s:
+    if not max(cluster.starts.timestamp(), line.from_s - HUNG_WALL_S) <= struck <= line.from_s:
         raise InputError(
-            f"{place}: `struck` must lie between the cluster's start and `from`; give Unix times"
+            f"{place}: `struck` must lie between the cluster's start and `from`, and within {HUNG_WALL_S:g} s of "
+            "`from`; give Unix times"
         )
     struck_s, at_s = (round(cluster.mission_s(time), 3) for time in (struck, line.from_s))
     for_s = None if line.until is None else cluster.mission_s(line.until) - at_s

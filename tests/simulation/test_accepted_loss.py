@@ -320,7 +320,10 @@ def test_a_product_that_a_salvage_brings_back_after_an_accepted_loss_gets_a_reco
     assert stage.ask(site, "product", "a").body == old.get(PRODUCTS, "a")
 
 
-def test_a_job_that_is_found_again_by_its_product_has_its_owner(tmp_path: Path) -> None:
+def test_a_job_that_is_found_again_by_its_product_has_its_owner(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("overfly.ground.records.archiver.Archiver._move_old_jobs", ignore)
     stage, ada = Stage(tmp_path, chain("other")), Principal("ada", "analyst")
     stage.until("delivered")
     stage.world.machines[stage.leader()].core.service.submit(chain(), ada)

@@ -331,7 +331,8 @@ def test_a_job_that_is_found_again_by_its_product_has_its_owner(
     stage.run(600)
     lose_the_records(stage)
     stage.run(1800)
-    assert (stage.record("a").fingerprint, stage.record("a").owner) == ("", "ada")
+    record = stage.ask(stage.leader(), "status", "a").record
+    assert (record.fingerprint, record.owner) == ("", "ada")
 
 
 def product_of_era(era: int) -> Delivery:

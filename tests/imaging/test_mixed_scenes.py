@@ -26,6 +26,7 @@ from tests.imaging.test_stated_pixels import CLEAR, joined
 
 LONS, LATS = centres(Grid(SIDE, SIDE, PLACE.c, PLACE.f, PLACE.a, PLACE.e), 10)
 MEASURED = FOREST[3] // 25
+STRIPS = (9.93, 1, 10, 1.03), (10, 1.03, 10.31, 1.06), (10.25, 1, 10.283, 1.03)
 WEST, EAST = (10, 1, 10.08, 1.1), (10.08, 1, 10.22, 1.1)
 
 
@@ -48,11 +49,21 @@ def test_a_scene_around_the_ordered_ground_costs_it_nothing(tmp_path: Path, off_
 @pytest.mark.parametrize("pixel_m", [None, 100, 150, 200])
 def test_a_join_has_just_the_near_infrared_of_its_parts(tmp_path: Path, pixel_m: float | None) -> None:
     fleet = measured_in(tmp_path, LONS < 10.2)
-    boxes = (9.93, 1, 10, 1.03), (10, 1.03, 10.31, 1.06), (10.25, 1, 10.283, 1.03)
-    parts = [product_of(fleet, "mosaic", [box], pixel_m) for box in boxes]
+    parts = [product_of(fleet, "mosaic", [box], pixel_m) for box in STRIPS]
     picture = joined(fleet, *parts)
     for values in map(values_of, (picture, joined(fleet, picture, parts[0]))):
         assert set(values[3].compressed()) == {MEASURED} and values[3].count() < values[0].count()
+
+
+@pytest.mark.parametrize(("op", "pixel_m"), [("mosaic", 200), ("orthorectify", None), ("cloud_mask", None)])
+@pytest.mark.parametrize("own_m", [None, 150, 200])
+def test_a_step_that_resamples_products_blends_no_green_in(
+    tmp_path: Path, op: str, pixel_m: float | None, own_m: float | None
+) -> None:
+    fleet = measured_in(tmp_path, LONS < 10.2)
+    parts = [product_of(fleet, "mosaic", [box], own_m) for box in STRIPS]
+    product = Imager(fleet).compute(op, parts, 3000, product=True, pixel_m=pixel_m)
+    assert set(values_of(product)[3].compressed()) == {MEASURED}
 
 
 @pytest.mark.parametrize("step", [1, -1])

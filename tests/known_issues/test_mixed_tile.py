@@ -7,7 +7,7 @@ from overfly.imaging.raster import Shot
 from tests.imaging.ordering import BAY, product_of, values_of
 from tests.imaging.test_change import all_over, fleet_with
 from tests.imaging.test_imagery import FOREST
-from tests.imaging.test_mixed_scenes import LONS, MEASURED, measured_in
+from tests.imaging.test_mixed_scenes import LONS, MEASURED, STRIPS, measured_in
 from tests.imaging.test_stated_pixels import CLEAR
 from tests.known_issues.marks import known_issue_with_control, promised
 
@@ -33,3 +33,16 @@ def test_a_hidden_scene_costs_a_large_capture_nothing(tmp_path: Path, is_trigger
     assert values[0].count() == values[0].size
     with promised():
         assert (values[3].filled(0) == MEASURED).all()
+
+
+@known_issue_with_control("two steps in a row blend green into the near infrared beside a tile that lacks it")
+def test_two_steps_on_products_blend_no_green_in(tmp_path: Path, is_triggered: bool) -> None:
+    fleet = measured_in(tmp_path, (10.2 if is_triggered else 11) > LONS)
+    maker, found = Imager(fleet), set[int]()
+    for pixel_m in (None, 150, 200):
+        made = [product_of(fleet, "mosaic", [box], pixel_m) for box in STRIPS]
+        for size_mb, is_last in ((1500, False), (30_000, True)):
+            made = [maker.compute("orthorectify", made, size_mb, product=is_last)]
+        found |= set(values_of(made[0])[3].compressed().tolist())
+    with promised():
+        assert found == {MEASURED}

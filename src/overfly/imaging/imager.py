@@ -30,7 +30,7 @@ from overfly.imaging.encoding import decode, encode, is_capture, lineage_of, mak
 from overfly.imaging.extent import extent_of
 from overfly.imaging.feature_collection import write_collection
 from overfly.imaging.grid import LONGEST_DEG_M, Grid, grid_over, union, wrap_lon
-from overfly.imaging.infrared import with_infrared_stated, without_stand_in
+from overfly.imaging.infrared import with_blends_unmeasured, with_infrared_stated, without_stand_in
 from overfly.imaging.joining import join
 from overfly.imaging.making import Making, making_after
 from overfly.imaging.operations import Context, mosaic, orthorectify
@@ -264,6 +264,9 @@ class Imager:
             result: Result = replace(join(parts, context.with_pixels(round(pixels / ratio))), shots=shots)
         else:
             result = replace(work(results, context), shots=shots)
+            if product and op in BUILT_IN and isinstance(result, Raster):
+                rasters = [it for it in results if isinstance(it, Raster)]
+                result = with_blends_unmeasured(op, result, rasters, context)
         if minds_grains and isinstance(result, Raster):
             result = _with_grains_noted(result, results)
         making = None if call.pixel_m or is_join else making_after(op, context.pixels, makings, len(shots))

@@ -12,11 +12,14 @@ from numpy.typing import NDArray
 
 from overfly.imaging.camera import Earth
 from overfly.imaging.encoding import encode
+from overfly.imaging.operations import Context, masked_by, mosaic
 from overfly.imaging.raster import NEAR_INFRARED, Raster, Result, as_pixels
 from overfly.imaging.windows import centres, infrared_gaps
 from overfly.model.errors import OverflyError
+from overfly.model.jobs.job import CLOUD_MASK
 
 _SPECKS_APART = 11
+_ALL_SET = 0xFFFFFFFF
 _Run = Callable[[Sequence[Result]], Result]
 _Plane = NDArray[np.uint8]
 
@@ -37,6 +40,29 @@ def with_infrared_stated(capture: Raster, earth: Earth) -> Raster:
     if (lacking & is_between & (lats > area.south - tall) & (lats < area.north + tall)).any():
         return replace(capture, shots=(replace(shot, lacks_infrared=True),))
     return replace(capture, pixels=as_pixels(np.where(lacking, 0, capture.words)))
+
+
+def unmeasured_in(raster: Raster) -> NDArray[np.bool_]:
+    """Return the pixels whose near infrared was not measured. A product may have none beyond its shots' boxes too."""
+    gaps = infrared_gaps(raster)
+    found = np.asarray((raster.pixels[..., 3] == 0) & bool(gaps))
+    for box in gaps:
+        found[box] = True
+    return found
+
+
+def with_blends_unmeasured(op: str, result: Raster, inputs: Sequence[Raster], context: Context) -> Raster:
+    """Return a built-in step's picture, in which no pixel counts as measured if a stand-in was blended into it."""
+    if not infrared_gaps(result) or all(shot.lacks_infrared for shot in result.shots):
+        return result
+    marks = [
+        replace(
+            it, pixels=as_pixels((np.where(unmeasured_in(it), _ALL_SET, 1) * it.has_data).astype(np.uint32))
+        )
+        for it in inputs
+    ]
+    blended = masked_by(inputs, marks, context) if op == CLOUD_MASK else mosaic(marks, context)
+    return replace(result, unmeasured=unmeasured_in(result) | (blended.pixels[..., 3] != 0))
 
 
 def without_stand_in(op: str, run: _Run, inputs: Sequence[Result], rewind: Callable[[], None]) -> Result:

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from overfly.imaging.camera import window_of
 from overfly.imaging.change_bands import Quality
 from overfly.imaging.grid import MAX_EMPTY_PIXELS, Bounds, Grid, grid_of, union
+from overfly.imaging.infrared import unmeasured_in
 from overfly.imaging.operations import MOST_ENLARGED, Context, drawn_together
 from overfly.imaging.raster import Raster, Words, as_pixels, blank
 from overfly.imaging.warp import paint
@@ -43,14 +44,7 @@ def _copied(parts: Sequence[Raster], marks: Iterable[Words], grid: Grid) -> Word
 
 
 def _infrared_marks(part: Raster) -> Words:
-    marks = np.full(part.words.shape, _MEASURED, np.uint32)
-    if gaps := infrared_gaps(part):
-        marks[part.pixels[..., 3] == 0] = (
-            _UNMEASURED  # A part that is a join has gaps beyond its shots' boxes.
-        )
-    for box in gaps:
-        marks[box] = _UNMEASURED
-    return np.asarray(marks * part.has_data)
+    return np.asarray(np.where(unmeasured_in(part), _UNMEASURED, _MEASURED) * part.has_data, np.uint32)
 
 
 def _affordable_grids(parts: Sequence[Raster], area: Bounds, planned: Grid) -> Iterator[Grid]:

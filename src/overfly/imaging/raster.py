@@ -128,7 +128,7 @@ class Raster(Struct, frozen=True):
     quality: NDArray[np.uint8] | None = None
     """Why each pixel of a `change` has no data. Only a product keeps this, as its fifth band."""
     unmeasured: NDArray[np.bool_] | None = None
-    """The pixels of a join to which their part gave no near infrared. In any other raster, the shots tell."""
+    """The pixels of a product that have no near infrared, where that is known better than from the shots."""
 
     @property
     def grains_deg(self) -> dict[Shot, float]:

@@ -89,6 +89,7 @@ These runs had the neighbours, and were played to their end. The satellites get 
 | 2.5 | 0.55 | 0.68 | 312 | 0 | 0 | 2.1 hours after the trouble |
 | 3.25 | 0.59 | 0.86 | 407 | 0 | 0 | 2.3 hours after it |
 | 4.25 | 0.72 | 0.90 | 491 | 0 | 43 | only once no more came |
+| 5.5 | 0.89 | 0.73, with most new jobs turned away | 456 | 0 | 234 | only once no more came |
 
 So at a calm use of 70% the fleet no longer collapses, but it does not catch up either: it serves at about its earlier rate, and refuses the jobs that have waited for half of their deadline.
 It has only a quarter of a core to spare, and near that limit plans break and cost repairs. Cheaper handshakes would give it more.
@@ -104,7 +105,7 @@ Both are simulated, under 5% churn, and `overfly check` held on each. The main j
 
 The slice was played before the last changes to reminders and to word of losses. In a cluster, a trouble now makes new jobs wait for longer than it lasts: up to about an hour, after one of 27 minutes.
 
-The swarm kept every promise on 240 new seeds of every family, and on 30 more in which a cluster's satellites all lagged for up to 50 minutes.
+The swarm kept every promise on 340 new seeds of every family, and on 30 more in which a cluster's satellites all lagged for up to 50 minutes.
 
 ### By counts
 

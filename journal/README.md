@@ -60,6 +60,8 @@ A page is *current* if its decision or finding still stands, *replaced* if a lat
 | [bargains](bargains.md), [the order of a crowded queue](the-order-of-a-crowded-queue.md) | which job should make way; who goes first at dawn | current |
 | [triage](triage.md), [batches](batches.md) | sharing the planners after a mass failure, and among a thousand customers | current |
 | [round trips](round-trips.md) | etcd's leader, the roll call, the witness and the tokens at real distances; work taken off the leader | current |
+| [slow answers](slow-answers.md) | work that belongs to a question, and not to one try | current |
+| [when a source is needed](when-a-source-is-needed.md), [asking before booking](asking-before-booking.md) | a source's times follow from its readers; the pool checks before it admits a cell | current |
 | [credits](credits.md) | why a crowd made admission collapse; keeping jobs off satellites that are too slow | current |
 | [admission with one owner](admission-with-one-owner.md) | admitting at the sequencer alone; who goes first in a crowd | current |
 | [following the ledger](following-the-ledger.md) | where the pause at a change of leader goes; sites and planners that follow; idle chatter | current |
@@ -77,6 +79,7 @@ A page is *current* if its decision or finding still stands, *replaced* if a lat
 | **In orbit** | | |
 | [custody](custody.md) | two holders, without receipts that travel; one owner for copies; a relay's trail | current |
 | [pieces by real bytes](pieces-by-real-bytes.md), [signed outputs](signed-outputs.md) | outputs that outgrow their plans; proving who made a piece | current |
+| [late is not lost](late-is-not-lost.md), [a day on twelve machines](a-day-on-twelve-machines.md) | why the satellites' hosts stayed overloaded, what cured that on one machine, and what is left at full size | current |
 | [lone pieces](lone-pieces.md) | lending unbooked storage for a second copy | current |
 | [lone pieces on the ground](lone-on-the-ground.md) | confirming copies between stations; one sync for many pieces; deletes that came back | current |
 | [slots after a cut](slots-after-a-cut.md) | how long to book a step that a battery has cut short | current |
@@ -91,6 +94,7 @@ A page is *current* if its decision or finding still stands, *replaced* if a lat
 | [guards](guards.md) | how much slack plans need for real processes | current |
 | [previews](previews.md) | a small picture of each capture, in time that no job has booked | current |
 | [imaging](imaging.md) | real pixels, the same on every machine; coasts, clipping and resolution | current |
+| [stated pixels](stated-pixels.md), [captures with the delivery](captures-with-the-delivery.md) | a product states its resolution, its bands and when it was captured | current |
 | [one baseline](one-baseline.md) | `change` without a memory in orbit, what is new, and stated cloud | current |
 | [change](change.md) | a difference of NDVI, and the heuristics that it replaced | **replaced** by [one baseline](one-baseline.md), but for the difference of NDVI |
 | [cloud mask](cloud-mask.md) | what four bands can tell, on real labelled scenes | current |
@@ -105,6 +109,7 @@ A page is *current* if its decision or finding still stands, *replaced* if a lat
 | [preconditions](preconditions.md) | keeping an abandoned try from undoing a later change | current |
 | [backups](backups.md) | one moment, copied while serving; what a restore must assume | current |
 | [expiry](expiry.md), [object store](object-store.md), [a year's records](a-years-records.md) | tombstones and a policy; products in S3; starting on a large archive | current |
+| [a bin and known stores](a-bin-and-known-stores.md) | deletions that can be undone for a week; which store has a product | current |
 | [setbacks](setbacks.md) | naming a job only when a fault sets it back; a full store that spares the job on plan | current |
 | [who is down](who-is-down.md) | blaming the right end of a silent contact; expecting a relay back; one incident for each fault | current |
 | [elections](elections.md) | waiting for a winner for as long as it needs, and no longer | current |

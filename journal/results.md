@@ -1,3 +1,102 @@
+# Results of the fixes since release 0.4.0
+
+Each bug that was known at `08fb9c93` stands here with its state, and with what its fix cost. All testing was model-run.
+An id such as *tools 1* names an independent test and its find, *K1* is a bug that the project's own records admitted, and a *lead* came from a review of the code.
+"Fixed" means that a test fails without the fix and passes with it, and that the script which showed the bug, where there is one, now holds. [The index](bugs/README.md) has a page for each fix.
+The fixes raise the data format to 11 and the protocol to 5.
+
+## Lost data and secrets
+
+| bug | state | commit | what the fix cost, or what is left |
+|---|---|---|---|
+| tools 1, lead 7 | fixed | `1500f200` | A removed product's bytes stay in the store for seven days. A sweep reads once more for each product. |
+| K30 | fixed | `1500f200` | An image of a disk now passes for a reboot, which widens K1. The test's reboot is a mock. |
+| K1 | **open** after seven days | `1500f200` | A copy that runs for seven days, while its original never does, still deletes. |
+| tools 2 | fixed | `7c6c06da` | A fleet file that lacks a host's edit is refused. |
+| tools 5, 6 | fixed | `1500f200`, `9c7f76ff` | The old store's keys are needed until the sites are done. Nothing moves until every site has read from the store. |
+| K7 | fixed: damage is found within 30 days | `1500f200` | The whole store is read each month. |
+| tools 4 | fixed | `397f6e9a`, `9c7f76ff` | The first increment after the upgrade saves the archive's records again. |
+| record 4 | fixed | `2b09dd34`, `9c7f76ff` | The first fix erased spared products, as store2 1 and 2 showed. |
+| tools 3, pool 10 | fixed | `47b450ad` | |
+| tools 7; tools 9 | fixed | `07d61249`; `5e5f720a` | |
+| K2 | **open,** but halved | `e59ca31a` | One copy lasts 30 minutes in the test's fleet, where it lasted 62. Products are still copied one at a time. |
+| K3 | fixed | `2f2ae330` | Bytes that are slow to begin can be sent five times. |
+| K44 | fixed | `a73ff17f` | Where a disk cannot hold both, the admitted job wins, and the old product keeps one copy. |
+| custody 3; custody 4 | fixed | `fbb5cf71`; `16f45eb5` | On a nearly full disk, the files that were set aside go before their new copies have come. |
+| The four leads of custody | fixed | `4ead4e40`, `a489860c`, `623bc1d8` | A late piece and a waiting product are read once more. |
+| K5; K6; K15 | fixed | `051a8403`; `e063166c`; `51d788f1` | A report has one more field, and the removal of an etcd member takes three more entries. |
+| K9 | **half open** | `fbb5cf71` | The same wrong bytes, read four times, still count as corrupt. |
+| K4, K8 | **open** | | Not tried. |
+| outside 3, 9 | fixed | `ba7b5d28` | A site on one's own machine is no longer reached through a proxy. |
+| outside 11 | fixed | `c8ec7170` | All kernels compile once more. |
+| K35 to K38, console 20 | **open** | | Not tried. |
+
+## Collapse, crashes and hangs
+
+| bug | state | commit | what the fix cost, or what is left |
+|---|---|---|---|
+| sky | fixed on one machine | `86c5d54c` | Its script holds in six runs of six. The simulated day's p95 stays at 63.1 minutes, and that of its busiest slice rises from 94.9 to 96.4. After an overload, new jobs get 503 for longer. |
+| machines 1, K43 | **open** | `86c5d54c` | [On twelve machines](a-day-on-twelve-machines.md) the fleet still did not recover from a power cut of all ground hosts. Nor does one machine whose satellites use 72% of their cores when calm. |
+| machines 2 | fixed | `7741309a` | |
+| limits 1, 2, 5 | fixed | `d3d201a3` | Dry runs compete with jobs, two for each sender. |
+| limits 3, 4, record 3, custody 1 | fixed | `13afe4a2` | With 1,024 files, a site takes 256 requests at once. |
+| outside 5; outside 10 | fixed | `c8ec7170`; `2357e81e` | |
+| custody 2; limits 7 | fixed | `af67b57d`; `6f5d0869` | Each listed record is encoded once more. |
+| limits 6 | **bounded** | `d1807238` | An analyst's quota of 100 MB of records still takes 4.3 GB in five sites. |
+| K24 to K29, K31 to K34, K54 | **open** | | Not tried, but a node's log now says how a process has ended. |
+
+## Admitted jobs, and answers at admission
+
+| bug | state | commit | what the fix cost, or what is left |
+|---|---|---|---|
+| pool 1, record 1, lead 1 | fixed | `095c1ee0` | A source stays more often on a node that is to be away. One case is left: see "moved source" below. |
+| pool 2 | fixed | `095c1ee0`, `ac2150c9`, `73da9056` | A job that others read can outlive its four hours. |
+| record 7, leads 2, 5, 8; lead 4 | fixed | `095c1ee0`; `9b3eb3a6` | Each repair sends two more small messages. |
+| pool 3, 4, 6, lead 6, K41 | fixed | `a1aeffbb` | A part that shares takes up to three dry runs, and cells wait 30 minutes in place of 45. The scripts of pool 4 and 6 had to be adapted. The day in daylight was not played to its end, so its cost is unknown. |
+| K14 | **open,** but for the hold | `a1aeffbb` | |
+| pool 9 | fixed | `273b7445` | A hopeless paced job may be refused only once the earlier ones have ended. |
+| pool 5, K23, record 8, 9, products 6 | **open** | | Not tried. |
+| K39, K40, K42, K45 to K49, K51 to K53, K55, machines 3, leads 3 and 9 to 14 | **open** | | Not tried. Three seeds of `test_seeds.py` now pass only because their runs have moved. |
+
+## Products, searches and figures
+
+| bug | state | commit | what the fix cost, or what is left |
+|---|---|---|---|
+| products 1, 2, pool 7, outside 1, 2 | fixed | `0d30f1de` | A layer that uses all 256 values has 16 bits. A mask with other marks than 1 or 255 needs `values`. |
+| products 8 | fixed | `0d30f1de`, `b781a140`, `ac05d213` | A plug-in runs four times on scenes without near infrared. A mixed tile loses the band. The script had to be adapted. |
+| K10 | haze is fixed; **roofs and sand are open** | `0d30f1de` | A real change with the colour of haze is no data, unless the scene states its cloud. |
+| products 3, 4, 9, record 6, K21 | fixed | `e85ae2c0` | Heavy layers capture what they really need. A detector's finds are limited to 500 kB for each capture. |
+| record 2; record 10 | fixed | `936f7c38`; `2195acf1` | |
+| pool 8, record 5 | fixed | `e2e4957a` | |
+| K11, K12 | fixed, but for **a strip under cloud** | `8fb39dd3` | Each delivery lists its captures, at about 50 bytes each. |
+| K13, K16 to K20, K22, outside 6 to 8, 12, 13 | **open** | | K13 needs the last looks to be stored. The others were not tried. |
+| products 5 | fixed | `a14243aa` | |
+| products 7 | `performance` is fixed; **`explain` is open** | `1be48383` | |
+| tools 8, products 10, 11, outside 4 | fixed | `5b1d9385` | A job that names its satellite is left out of a study, and counted. |
+| console 1 to 19, 21, 22 | **open** | | Not tried. |
+
+## The checks
+
+| bug | state | commit | what is left |
+|---|---|---|---|
+| The upgrade under load, which failed now and then | fixed | `300f644a` | The record had no interval for a host's stop. |
+| K64, for a late capture | fixed | `8fb39dd3` | |
+| The rest of K56 to K73, machines 4 | **open** | | |
+| K50, K76 | **open** | | They belong to the work on speed. |
+| K74, K75 | no bug | | |
+
+## What independent testing found
+
+| test | at | finds | state |
+|---|---|---|---|
+| core | `08fb9c93` | 5 | 1 and 4, large steps that crashed sites, are fixed in `8eacbdf1` and `65a855ff`, at 10 ms for each 16 MB that a step takes. 3 and 5 are fixed. 2 is **half open:** the reader names the right sites, but is still admitted. |
+| clients | `08fb9c93` | 9 | 1 to 8 are fixed, in `273b7445`, `8f1f96a2`, `2cc14d19`, `34a31284` and `6a6ab018`. 9 is **half open:** a job from a file, STAPI or the API can still take an order's key. |
+| ops, the operator's tools | `08fb9c93` | 5 | 1 to 4 are fixed, in `b5b9ff73`, `63a00a5b` and `f982f9d5`. 5, a retired node that joins again, is **open.** |
+| pixels2, the fixes of products | `7491c7ea` | 8 | All are fixed, in `47b450ad`, `b781a140` and `ac05d213`. **Three cases of mixed scenes are open.** Those fixes have had no independent test. |
+| store2, the fixes of stores and backups | `9b3eb3a6` | 6 | All are fixed in `9c7f76ff`. Three were new with the fixes, and two of those lost data. That commit has had no independent test. |
+
+The work on the fixes showed five more bugs, which are **open:** a moved source whose reader finds no plan, cells that are admitted and then cancelled, an update of the orbits whose leader is lost after its commit, a piece of over 4 GB that the fleet file accepts, and green in a plug-in's past imagery.
+
 # Results of release 0.4.0
 
 Each target stands beside what was measured, and misses are bold. Unless more are named, a figure is one run, and most are from commits before the last.

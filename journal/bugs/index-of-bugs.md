@@ -1,26 +1,26 @@
 # Every bug, by mechanism
 
-`scripts/bug_index.py` makes this list of 660 bugs from their pages.
+`scripts/bug_index.py` makes this list of 764 bugs from their pages.
 Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is the page to read first.
 
-- [Backup and restore](#backup-and-restore): 44
-- [Blame](#blame): 27
-- [Changes of the fleet](#changes-of-the-fleet): 52
+- [Backup and restore](#backup-and-restore): 50
+- [Blame](#blame): 30
+- [Changes of the fleet](#changes-of-the-fleet): 56
 - [Clocks](#clocks): 19
-- [Custody and second copies](#custody-and-second-copies): 52
-- [Disks and job records](#disks-and-job-records): 45
-- [Hosts and input files](#hosts-and-input-files): 25
-- [Imaging](#imaging): 61
-- [Leaders and shards](#leaders-and-shards): 26
-- [Orders and the catalogue](#orders-and-the-catalogue): 61
-- [Planning and repair](#planning-and-repair): 76
-- [Products on the ground](#products-on-the-ground): 40
-- [Retries and the API](#retries-and-the-api): 34
+- [Custody and second copies](#custody-and-second-copies): 56
+- [Disks and job records](#disks-and-job-records): 49
+- [Hosts and input files](#hosts-and-input-files): 29
+- [Imaging](#imaging): 82
+- [Leaders and shards](#leaders-and-shards): 28
+- [Orders and the catalogue](#orders-and-the-catalogue): 76
+- [Planning and repair](#planning-and-repair): 83
+- [Products on the ground](#products-on-the-ground): 45
+- [Retries and the API](#retries-and-the-api): 44
 - [Schedules and outages](#schedules-and-outages): 11
-- [Security](#security): 22
-- [The check and the tests](#the-check-and-the-tests): 34
-- [The console and reports](#the-console-and-reports): 15
-- [The object store and expiry](#the-object-store-and-expiry): 16
+- [Security](#security): 25
+- [The check and the tests](#the-check-and-the-tests): 35
+- [The console and reports](#the-console-and-reports): 21
+- [The object store and expiry](#the-object-store-and-expiry): 25
 
 ## Backup and restore
 
@@ -32,12 +32,16 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A product that was left out of one backup stayed out of every increment](a-product-that-was-left-out-stayed-out.md) | Lost data |
 | [A restore and an accepted loss did not know what the store had](recovery-never-asked-the-store.md) | Lost data |
 | [A restore dropped a job for an earlier one](restore-dropped-a-job-for-an-earlier-one.md) | Lost data |
+| [A restore dropped a product that expiry had spared](a-restore-dropped-a-spared-product.md) | Lost data |
 | [A restore expired new products by an earlier era's horizon](restore-expired-a-later-era.md) | Lost data |
 | [A restore forgot orders, and revived what had been cancelled or forbidden](restore-undid-the-desk.md) | Lost data |
+| [A restore replaced the keys of a cluster that still ran](a-restore-replaced-a-live-clusters-keys.md) | Lost data |
 | [A restore trusted the logs, and left the disks behind](restore-left-the-disks-behind.md) | Lost data |
 | [A restored cluster expired every new product](a-restored-clusters-clock-was-behind-its-expiry.md) | Lost data |
+| [A restored fleet erased a spared product](a-restored-fleet-erased-a-spared-product.md) | Lost data |
 | [A second accepted loss revived a forgotten job's product](second-loss-revived-a-forgotten-product.md) | Lost data |
 | [A true log was called foreign](a-true-log-was-called-foreign.md) | Lost data |
+| [An increment on another copy's backup lacked delivered jobs](an-increment-on-another-copys-backup.md) | Lost data |
 | [An increment was called verified although it could not be restored](an-increment-on-nothing.md) | Lost data |
 | [An old disk won the recovery after an accepted loss](old-disk-won-after-a-loss.md) | Lost data |
 | [Another fleet's loss outvoted the archive](a-foreign-loss-outvoted-the-archive.md) | Lost data |
@@ -50,11 +54,13 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [`restore --events` missed jobs that its logs told of](restore-missed-jobs-in-the-logs.md) | Other broken promise |
 | [A loss could not be accepted in a fleet with a long history](loss-not-accepted-after-months.md) | Security hole, crash or hang |
 | [A restore onto a full disk printed a traceback](restore-onto-a-full-disk.md) | Security hole, crash or hang |
+| [A restore with every disk revived a revoked token](a-restore-revived-a-revoked-token.md) | Security hole, crash or hang |
 | [A restored cluster waited for a station that had retired](a-restored-cluster-waited-for-a-retired-station.md) | Security hole, crash or hang |
 | [A restored fleet took sessions for the original's ports](a-restored-fleet-took-sessions-for-old-ports.md) | Security hole, crash or hang |
 | [No backup could be taken after an accepted loss](backup-failed-after-a-loss.md) | Security hole, crash or hang |
 | [Whoever read a backup could make links to later products](backup-could-sign-links.md) | Security hole, crash or hang |
 | [A backup's audit trail told of changes that the backup lacked](a-backups-trail-was-ahead-of-it.md) | Wrong answer |
+| [A job that was found again by its product had no owner](a-job-that-was-found-again-had-no-owner.md) | Wrong answer |
 | [A nameless backup took any folder](a-nameless-backup-took-any-folder.md) | Wrong answer |
 | [A new job was delivered with a forgotten job's product](forgotten-job-s-product-was-delivered.md) | Wrong answer |
 | [A product's platform lost its title in a restore](platform-lost-its-title.md) | Wrong answer |
@@ -79,10 +85,13 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A fault passed for lateness, and its job was late with no event](fault-passed-for-lateness.md) | Other broken promise |
 | [A job was named for a wait from before the fault](named-for-a-wait-before-the-fault.md) | Other broken promise |
 | [A job was refused for a crowd that came before it](a-crowd-counted-against-every-job.md) | Other broken promise |
+| [A reader blamed the site that waited](a-reader-blamed-the-site-that-waited.md) | Other broken promise |
+| [A reader failed with its source, and no failure named it](a-reader-failed-unnamed-with-its-source.md) | Other broken promise |
 | [A restart that named no job](a-restart-that-named-no-job.md) | Other broken promise |
 | [A slow plan made the leader forget the outage that its job had waited out](slow-plan-hid-an-outage.md) | Other broken promise |
 | [A try that had waited at the leader was taken for trouble on the ground](wait-at-the-leader-blamed.md) | Other broken promise |
 | [An outage put a job off until the next morning, and nothing was logged](start-put-off-unlogged.md) | Other broken promise |
+| [Each change of an incident logged all of its evidence again](incidents-logged-their-evidence-again.md) | Other broken promise |
 | [Room is called taken after it is free again (open)](room-is-called-taken-after-it-is-free.md) | Other broken promise |
 | [Room that was taken while a job closed](room-taken-while-a-job-closes.md) | Other broken promise |
 | [Stations that stood still were blamed for a missing copy](standing-stations-were-blamed-for-a-copy.md) | Other broken promise |
@@ -109,6 +118,8 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 |---|---|
 | [A salvage kept to the store of the first fleet file](a-salvage-kept-to-the-first-store.md) | Lost data |
 | [A silent node retired with the only copy](a-silent-node-retired-with-the-only-copy.md) | Lost data |
+| [A disk that was full for seconds lost a change of the fleet for good](a-full-disk-lost-a-notice-for-good.md) | Other broken promise |
+| [A host of satellites took a new world while jobs were under way](a-satellites-host-took-a-new-world-while-busy.md) | Other broken promise |
 | [A satellite's first slew limit cost a capture](a-first-slew-limit-cost-a-capture.md) | Other broken promise |
 | [Every version's blocks were kept](every-versions-blocks-were-kept.md) | Other broken promise |
 | [Radios followed what their nodes had heard](radios-followed-what-their-nodes-had-heard.md) | Other broken promise |
@@ -131,6 +142,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A change of the fleet ignored other scenes and another weather file](a-fleet-change-ignored-other-scenes.md) | Wrong answer |
 | [A deposed leader refused the next version of the fleet](a-deposed-leader-refused-the-next-version.md) | Wrong answer |
 | [A file of orbits of under 4 MB was refused](a-file-of-orbits-under-4-mb-was-refused.md) | Wrong answer |
+| [A host called the sites only under retired names](a-host-called-the-sites-only-under-retired-names.md) | Wrong answer |
 | [A large move waited for a pass that was denied](a-move-waited-for-a-denied-pass.md) | Wrong answer |
 | [A later manoeuvre in an ephemeris was ignored](later-segments-of-an-ephemeris.md) | Wrong answer |
 | [A later orbit kept a move from being put off](a-later-orbit-kept-a-move-from-being-put-off.md) | Wrong answer |
@@ -151,6 +163,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [An OEM was not followed to its end, or was falsely refused](an-oem-was-not-followed.md) | Wrong answer |
 | [An OEM's segments were swapped](an-oems-segments-were-swapped.md) | Wrong answer |
 | [An open contact ran on after new orbits had ended it](an-open-contact-outlasted-its-orbit.md) | Wrong answer |
+| [An update of the orbits said that nothing was new](an-update-of-orbits-said-that-nothing-was-new.md) | Wrong answer |
 | [Giving a node up left no trail](giving-a-node-up-left-no-trail.md) | Wrong answer |
 | [Going back from a refused stop stranded the satellites](refused-stop-stranded-satellites.md) | Wrong answer |
 | [Jobs were refused after a stop with stale elements](jobs-were-refused-after-a-stop.md) | Wrong answer |
@@ -191,6 +204,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A holder that heard nothing waited 75 minutes](a-holder-waited-75-minutes.md) | Lost data |
 | [A job failed while its product waited at the end of a detour](detour-to-a-silent-station.md) | Lost data |
 | [A large product was never copied over a slow network](no-copy-over-a-slow-network.md) | Lost data |
+| [A late piece was confirmed unread](a-late-piece-was-confirmed-unread.md) | Lost data |
 | [A lost copy waited for the job records](a-lost-copy-waited-for-the-records.md) | Lost data |
 | [A saved capture that was never used](saved-capture-never-used.md) | Lost data |
 | [Bookings crowded out the replacement of a lost copy](bookings-crowded-out-a-lost-copy.md) | Lost data |
@@ -203,6 +217,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [The clearest capture had one holder](clearest-capture-had-one-holder.md) | Lost data |
 | [The replacement of a lost copy was forgotten, or refused](a-lost-copy-was-forgotten-or-refused.md) | Lost data |
 | [`saved` counted a copy that was known to be lost](saved-counted-a-lost-copy.md) | Lost data |
+| [A corrupt large piece crossed again and again](a-corrupt-large-piece-crossed-again-and-again.md) | Other broken promise |
 | [A doubt about one keeper kept every surplus piece](a-doubted-keeper-of-another-piece.md) | Other broken promise |
 | [A loan of storage outlasted its satellite](a-loan-outlasted-its-satellite.md) | Other broken promise |
 | [A loan overtook a plan](a-loan-overtook-a-plan.md) | Other broken promise |
@@ -226,6 +241,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Pieces that had waited out a pause were stored too late](stored-long-after-a-pause.md) | Other broken promise |
 | [Repairs kept a cloudy look on a full station until its job failed](a-settled-look-stayed-on-a-full-station.md) | Other broken promise |
 | [Requests for confirmations bred more of them](doubts-bred-requests.md) | Other broken promise |
+| [Scrubs of a slow store piled up](scrubs-of-a-slow-store-piled-up.md) | Other broken promise |
 | [Stranded data took room that another job had booked](stranded-data-took-booked-room.md) | Other broken promise |
 | [The check asked for a second copy while no second station was up](second-copy-without-a-second-station.md) | Other broken promise |
 | [Two seeds kept more copies than the policy allows](surplus-copies-that-stayed.md) | Other broken promise |
@@ -234,6 +250,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A piece that plug-ins had grown was carried, but never stored](grown-piece-was-never-stored.md) | Security hole, crash or hang |
 | [A station sent pieces too large to store in time](a-station-sent-grown-pieces.md) | Security hole, crash or hang |
 | [A station with slow syncs refused every piece from orbit](slow-stations-refused-every-piece.md) | Security hole, crash or hang |
+| [After a short trouble, the satellites' hosts stayed overloaded](the-satellites-stayed-overloaded.md) | Security hole, crash or hang |
 | [An output that had nowhere to go failed its job for being too large to travel](output-that-stayed-failed-its-job.md) | Security hole, crash or hang |
 | [Doubted pieces took the passes that a lost copy needed](doubted-pieces-starved-a-lost-copy.md) | Security hole, crash or hang |
 | [Queueing spares kept every station busy for good](spares-wedged-every-station.md) | Security hole, crash or hang |
@@ -247,6 +264,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 |---|---|
 | [A disk's errors were taken for bugs](disk-errors-were-crashes.md) | Lost data |
 | [A host took the folder of another cluster](host-took-another-clusters-folder.md) | Lost data |
+| [A late removal left etcd a voter short](a-late-removal-left-etcd-a-voter-short.md) | Lost data |
 | [A reader kept a restarted node on its old log](a-reader-kept-the-old-log.md) | Lost data |
 | [A refusal told the operator to move every live folder aside](refusal-condemned-live-folders.md) | Lost data |
 | [A restarted node counted a commit whose sync had failed](failed-sync-counted-after-a-restart.md) | Lost data |
@@ -264,11 +282,13 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Seconds of read errors stopped the fleet for good](read-errors-lost-the-records.md) | Lost data |
 | [Sites on old disks forgot jobs, and raised no alarm](old-disks-raised-no-alarm.md) | Lost data |
 | [The advice to put old folders back lost the newer products](advice-replaced-two-sites-at-once.md) | Lost data |
+| [A salvage left its own files in the way](a-salvage-left-its-own-files-in-the-way.md) | Other broken promise |
 | [Five new sites once made no snapshot in two minutes](five-sites-once-made-no-snapshot.md) | Other broken promise |
 | [No site served while etcd's leader could send only small packets](etcd-leader-sent-only-small-packets.md) | Other broken promise |
 | [A bad sector in a mapped contact table killed nodes again and again](bad-sector-in-a-mapped-table.md) | Security hole, crash or hang |
 | [A bad sector kept a node down for ever](bad-sector-kept-a-node-down.md) | Security hole, crash or hang |
 | [A disk that had gone crashed its station](a-vanished-disk-crashed-its-station.md) | Security hole, crash or hang |
+| [A file that could not be deleted kept its node down](a-file-that-could-not-be-deleted-kept-its-node-down.md) | Security hole, crash or hang |
 | [A filter on Raft's port alone went unseen](a-filter-on-rafts-port-went-unseen.md) | Security hole, crash or hang |
 | [A link's fault on a full disk killed the launcher](a-fault-on-a-full-disk-killed-the-launcher.md) | Security hole, crash or hang |
 | [A lost archive stopped admission for good](lost-archive-stopped-admission.md) | Security hole, crash or hang |
@@ -287,6 +307,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Slow disks stopped all admission and delivery](slow-disks-stopped-ground-control.md) | Security hole, crash or hang |
 | [Two seconds of a full disk ended `overfly up`](full-disk-ends-the-launcher.md) | Security hole, crash or hang |
 | [A cluster on empty folders took itself for a new one](empty-folders-were-a-new-fleet.md) | Wrong answer |
+| [A slow `accept-loss` said that nothing was lost](a-slow-accept-loss-said-that-nothing-was-lost.md) | Wrong answer |
 | [An archive from before an accepted loss hid later jobs](old-archive-hid-later-jobs.md) | Wrong answer |
 | [An empty station vouched for old disks](an-empty-station-vouched-for-old-disks.md) | Wrong answer |
 | [The archive's cursors could go back](archive-cursors-out-of-order.md) | Wrong answer |
@@ -298,13 +319,17 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A killed restore emptied the operator's cluster file](emptied-cluster-file.md) | Lost data |
 | [A new site had only one name](a-new-site-had-only-one-name.md) | Lost data |
 | [Commands wrote over the user's files](files-written-over.md) | Lost data |
+| [New bundles dropped the object store](new-bundles-dropped-the-store.md) | Lost data |
+| [Tidying the cache deleted the user's folders](tidying-the-cache-deleted-the-users-folders.md) | Lost data |
 | [A fleet that started again took ports that another had reserved](restarted-fleet-took-reserved-ports.md) | Other broken promise |
 | [A host was given an IPv6 address, and crashed at every start](an-ipv6-address-was-taken.md) | Other broken promise |
 | [A site whose sockets were deleted answered 503 for ever](a-site-lost-its-sockets.md) | Other broken promise |
 | [Every node carried 200,000 needless plugs](plugs-that-never-ended.md) | Other broken promise |
 | [Ordinary elements and contact plans were refused](ordinary-elements-and-plans-were-refused.md) | Other broken promise |
 | [`cluster update` overwrote the only bundles with which jobs could end](update-overwrote-the-bundles.md) | Other broken promise |
+| [A damaged kernel crashed every later process](a-damaged-kernel-crashed-every-later-process.md) | Security hole, crash or hang |
 | [A fork server died when it had no children](a-fork-server-without-children.md) | Security hole, crash or hang |
+| [A large step crashed one site after another](a-large-step-crashed-one-site-after-another.md) | Security hole, crash or hang |
 | [A run that never ended held up its study for ever](an-endless-run-held-up-its-study.md) | Security hole, crash or hang |
 | [A start was logged without what it found](started-without-kept.md) | Security hole, crash or hang |
 | [An added host could not get another address](an-added-host-could-not-move.md) | Security hole, crash or hang |
@@ -326,9 +351,15 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | bug | harm |
 |---|---|
 | [Damage to the cached coasts reached running nodes](coasts-were-mapped.md) | Lost data |
+| [A detector failed at the cost that its trial gave](tried-detector-failed-at-a-coarser-resolution.md) | Other broken promise |
 | [A plug-in could not fill the grid that it was given](plug-in-grid-too-large.md) | Other broken promise |
+| [A plug-in with a counter was told that it needs near infrared](a-plug-ins-state-passed-for-near-infrared.md) | Other broken promise |
 | [A plug-in with short-lived threads was charged twice for its time](ended-thread-counted-as-sleep.md) | Other broken promise |
+| [A pooled product of a run had too few pixels](pooled-product-had-too-few-pixels.md) | Other broken promise |
+| [A scene beside the ordered ground cost a product its near infrared](a-scene-beside-the-order-cost-it-near-infrared.md) | Other broken promise |
 | [A scene that vanished failed jobs, in a run without faults](a-scene-that-vanished.md) | Other broken promise |
+| [A tile of mixed scenes loses the near infrared that was measured](a-mixed-tile-loses-its-near-infrared.md) | Other broken promise |
+| [An order over scenes with and without near infrared had no picture](a-mixed-order-had-no-picture.md) | Other broken promise |
 | [Detections failed across the antimeridian](detections-across-the-antimeridian.md) | Other broken promise |
 | [Plug-ins that each kept to their limits could fail a job](plug-ins-within-their-limits-failed-a-job.md) | Other broken promise |
 | [STAPI called detections an image](detections-were-called-an-image.md) | Other broken promise |
@@ -344,41 +375,55 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A GFS file gave a clear sky](cloud-of-one-layer.md) | Wrong answer |
 | [A change that was first under cloud was never shown](change-under-cloud-was-never-shown.md) | Wrong answer |
 | [A change was measured from its future](change-from-the-future.md) | Wrong answer |
+| [A detector missed the ships of a small tile](small-tile-got-finer-pixels.md) | Wrong answer |
 | [A few NaN pixels emptied much of a product](nan-emptied-a-product.md) | Wrong answer |
 | [A fine product showed change between equal scenes](a-fine-product-showed-change.md) | Wrong answer |
 | [A grey clearing was taken for haze, and never marked](a-grey-clearing-was-taken-for-haze.md) | Wrong answer |
 | [A hole in a `change` counted as seen](a-hole-in-a-change-counted-as-seen.md) | Wrong answer |
+| [A joined picture had a line of green as near infrared](a-join-had-a-line-of-green-as-near-infrared.md) | Wrong answer |
+| [A joined picture had classes that no part had](joined-picture-was-resampled.md) | Wrong answer |
 | [A limit on cloud passed where there was no weather](a-limit-on-cloud-passed-without-weather.md) | Wrong answer |
 | [A mask that was cut short was ignored](mask-cut-short-was-ignored.md) | Wrong answer |
 | [A mirrored scene was not shown, and an unanswered order did not tell its key](westward-scene-and-untold-key.md) | Wrong answer |
+| [A mosaic of far products lost its resolution](mosaic-of-products-lost-its-resolution.md) | Wrong answer |
 | [A mosaic with measured infrared passed for partly green](measured-mosaic-passed-for-green.md) | Wrong answer |
 | [A narrow area was smeared](a-narrow-area-was-smeared.md) | Wrong answer |
 | [A narrow change between two captures of one job was a hole](a-narrow-change-between-two-captures-was-a-hole.md) | Wrong answer |
+| [A plug-in that drops single pixels still ran on green](a-plug-in-that-drops-specks-ran-on-green.md) | Wrong answer |
+| [A plug-in's layers missed the ordered resolution](layers-missed-the-ordered-resolution.md) | Wrong answer |
 | [A plug-in's mask and an infinite `--from` were dropped without a word](mask-and-infinity-dropped.md) | Wrong answer |
+| [A plug-in's zeros became ones](plug-ins-zeros-became-ones.md) | Wrong answer |
 | [A product stated the cloud of a thumbnail](a-thumbnails-cloud-was-stated.md) | Wrong answer |
 | [A scene in Web Mercator ended at 180 degrees](a-scene-ended-at-the-maps-edge.md) | Wrong answer |
 | [A scene's alpha band was ignored](alpha-ignored.md) | Wrong answer |
 | [A scene's bands, offset and date were guessed](scenes-were-guessed-at.md) | Wrong answer |
+| [A scene's mask of cloud was misread in four ways](mask-of-cloud-was-misread.md) | Wrong answer |
 | [A scene's mask was ignored beside a pixel without data](mask-ignored-beside-no-data.md) | Wrong answer |
 | [A standing `change` forgot its last product](a-standing-change-forgot-its-last-product.md) | Wrong answer |
 | [A stated scale hid Sentinel-2's offset](a-scale-hid-the-offset.md) | Wrong answer |
 | [A stopped step process failed its job, and a plug-in was blamed](stopped-step-process.md) | Wrong answer |
 | [A tile over two earlier ones looked back to one time](a-tile-had-one-baseline.md) | Wrong answer |
 | [An earlier look was judged by the present job's terms](a-look-was-judged-by-the-present-job.md) | Wrong answer |
+| [An edit with the same resolution began a new series](an-unchanged-resolution-began-a-new-series.md) | Wrong answer |
 | [An older mosaic without infrared passed for measured](older-mosaic-passed-for-measured.md) | Wrong answer |
 | [Bright ground showed an old change](bright-ground-showed-an-old-change.md) | Wrong answer |
 | [Bright roofs showed an old change](roofs-showed-an-old-change.md) | Wrong answer |
 | [Change between unlike scenes](change-between-unlike-scenes.md) | Wrong answer |
 | [Cloud was measured beside the ground that was ordered](cloud-beside-the-order.md) | Wrong answer |
 | [Equal scenes showed change in a tile that they cover in part](a-scenes-edge-showed-change.md) | Wrong answer |
+| [Fill let Landsat's bits pass for the values of a mask](fill-let-landsats-bits-pass-for-values.md) | Wrong answer |
 | [Gaps in a scene showed change](gaps-in-a-scene-showed-change.md) | Wrong answer |
+| [Green was delivered as near infrared](green-was-delivered-as-near-infrared.md) | Wrong answer |
 | [Ground without data thinned an item's cloud](uncovered-ground-counted-as-clear.md) | Wrong answer |
+| [Haze that a scene did not state was marked as change](unstated-haze-was-marked-as-change.md) | Wrong answer |
 | [Scenes were misread without a word](scenes-were-misread.md) | Wrong answer |
 | [Small clouds in a capture show as a loss](small-clouds-in-a-capture-show-as-loss.md) | Wrong answer |
 | [Small clouds in an earlier scene showed as growth](small-clouds-showed-as-growth.md) | Wrong answer |
 | [Some results of plug-ins were delivered, and then described wrongly](plug-in-results-described-wrongly.md) | Wrong answer |
 | [The ground between a capture's clouds showed change](ground-between-clouds-showed-change.md) | Wrong answer |
+| [`--new` marks a change again once the product that first showed it is removed](a-last-look-goes-with-its-product.md) | Wrong answer |
 | [`--since KEY` looked back to that product's first capture for every tile](since-took-the-first-capture.md) | Wrong answer |
+| [`--since KEY` marked again what a late capture or a shared tile had shown](since-took-the-planned-times.md) | Wrong answer |
 | [`change` by night reported lost vegetation](change-by-night.md) | Wrong answer |
 | [`change` compared a scene with its neighbour](change-against-a-neighbour.md) | Wrong answer |
 | [`change` found changes between equal scenes](equal-scenes-showed-change.md) | Wrong answer |
@@ -386,6 +431,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [`change` marked a dark lake](change-marked-a-dark-lake.md) | Wrong answer |
 | [`change` marked wrong pixels after a cloudy mosaic or thin haze](change-marks-pixels-after-a-mosaic-or-thin-haze.md) | Wrong answer |
 | [`change` of a before and an after showed older changes where either had a hole](change-looked-back-through-a-hole.md) | Wrong answer |
+| [`download --new` took haze for a loss](what-is-new-took-haze-for-loss.md) | Wrong answer |
 
 ## Leaders and shards
 
@@ -403,6 +449,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Leftovers of a frozen leader](leftovers-of-a-frozen-leader.md) | Other broken promise |
 | [A burst of orders deposed the leader, and then stopped admission](bursts.md) | Security hole, crash or hang |
 | [A change of leader at ten times Kestrel took five tries](change-of-leader-at-ten-times.md) | Security hole, crash or hang |
+| [A large step deposed the leader](a-large-step-deposed-the-leader.md) | Security hole, crash or hang |
 | [A leader that was behind with its reports fell further behind](unread-reports.md) | Security hole, crash or hang |
 | [A ping to a slow shard lost the messages beside it](a-ping-lost-its-batch.md) | Security hole, crash or hang |
 | [A sequencer under load lost its term, and its successor stayed behind](a-starved-sequencer.md) | Security hole, crash or hang |
@@ -411,6 +458,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A site that could send but not receive took the lead and kept it](deaf-site-leads.md) | Security hole, crash or hang |
 | [A starved sequencer lost its term with no fault](a-starved-sequencer-lost-its-term.md) | Security hole, crash or hang |
 | [A station that had been busy took all others for silent](a-lag-looked-like-silence.md) | Security hole, crash or hang |
+| [A wait for a source outlived its term](a-wait-for-a-source-outlived-its-term.md) | Security hole, crash or hang |
 | [Collecting an ended term crashed its site](a-collected-term-crashed-its-site.md) | Security hole, crash or hang |
 | [One job crashed every leader](one-job-crashed-every-leader.md) | Security hole, crash or hang |
 | [Starved sites deposed each other while the clock ran on](starved-sites-deposed-each-other.md) | Security hole, crash or hang |
@@ -423,6 +471,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | bug | harm |
 |---|---|
 | [A download overwrote the user's own STAC file](download-overwrote-a-stac-search.md) | Lost data |
+| [A desk that was the clerk for a second time ignored a receiver's `Retry-After`](former-clerk-ignored-a-rest.md) | Other broken promise |
 | [A fair share at one place held up all others](a-share-at-one-place-held-up-all.md) | Other broken promise |
 | [A finer resolution failed every period](a-finer-resolution-failed-every-period.md) | Other broken promise |
 | [A first period was over before it was ordered](a-first-period-was-over-before-it-was-ordered.md) | Other broken promise |
@@ -430,15 +479,21 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A large order got 503 at each site in turn](large-order-was-cut-at-each-site.md) | Other broken promise |
 | [A large part kept out small ones](a-large-part-kept-out-small-ones.md) | Other broken promise |
 | [A monthly order skipped the short months](a-monthly-order-skipped-short-months.md) | Other broken promise |
+| [A quota missed the captures of cells](a-quota-missed-the-captures-of-cells.md) | Other broken promise |
 | [A satellite that was down for minutes failed an order](a-satellite-that-was-down-failed-an-order.md) | Other broken promise |
 | [An order link that got 422](an-order-link-that-got-422.md) | Other broken promise |
+| [Cells are booked for a part that then does not share](cells-are-booked-for-a-part-that-does-not-share.md) | Other broken promise |
+| [Cells were booked for analysts who were over quota](cells-were-booked-for-analysts-over-quota.md) | Other broken promise |
 | [Joining a team stranded a standing order](joining-a-team-stranded-an-order.md) | Other broken promise |
+| [One part that no site could send kept an order's other parts back](one-lost-part-stopped-a-download.md) | Other broken promise |
 | [STAPI's 409 lacked its `limit`](stapi-limit-missing.md) | Other broken promise |
+| [Stored parts had become too large for the fleet](stored-parts-were-too-large-for-the-fleet.md) | Other broken promise |
 | [The fleet's load failed a part at once](the-load-failed-a-part-at-once.md) | Other broken promise |
 | [Webhook messages overtook each other](webhook-messages-overtook-each-other.md) | Other broken promise |
 | [A part's try outlived its token](a-parts-try-outlived-its-token.md) | Security hole, crash or hang |
 | [A polygon with a sliver gave a traceback](sliver-traceback.md) | Security hole, crash or hang |
 | [A revoked member's webhook heard of the team's jobs](a-revoked-members-webhook-heard-of-the-team.md) | Security hole, crash or hang |
+| [A search for opportunities crashed the desk](a-search-for-opportunities-crashed-the-desk.md) | Security hole, crash or hang |
 | [A sliver crashed the cutting of an area](a-sliver-crashed-the-cutting.md) | Security hole, crash or hang |
 | [Allowing one destination brought another back](allow-undid-forbid.md) | Security hole, crash or hang |
 | [An order took an outsider's job](an-order-took-an-outsiders-job.md) | Security hole, crash or hang |
@@ -456,13 +511,19 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A closed line lost its corridor](a-closed-line-lost-its-corridor.md) | Wrong answer |
 | [A damaged index hid products](a-damaged-index-hid-products.md) | Wrong answer |
 | [A dry run passed over its schedule](a-dry-run-passed-over-its-schedule.md) | Wrong answer |
+| [A job and an order took one key, and the commands gave the job's product](a-job-hid-an-order.md) | Wrong answer |
+| [A joined change was listed as a mosaic](joined-change-was-listed-as-a-mosaic.md) | Wrong answer |
 | [A late repeat of a STAPI order was called invalid](a-late-stapi-repeat-was-invalid.md) | Wrong answer |
 | [A mirrored area passed for the same ground](a-mirrored-area-passed-for-the-same.md) | Wrong answer |
 | [A misspelt recipe found no products](a-misspelt-recipe-found-no-products.md) | Wrong answer |
 | [A part failed while its job was delivered](a-part-failed-while-its-job-was-delivered.md) | Wrong answer |
+| [A part that shared tiles waited until the morning](a-shared-part-waited-until-the-morning.md) | Wrong answer |
+| [A plain `change` could not be sent again after the upgrade from 0.3.0](a-plain-change-lost-its-key-at-the-upgrade.md) | Wrong answer |
 | [A polygon lost its pole](a-polygon-lost-its-pole.md) | Wrong answer |
 | [A restored order was delivered though its job had failed](order-delivered-without-a-product.md) | Wrong answer |
 | [A search and an order meant different ground](searches-and-orders-meant-other-ground.md) | Wrong answer |
+| [A search found a product of products at any place and time](a-sketch-of-products-was-everywhere.md) | Wrong answer |
+| [A second download overwrote an order's picture with one that lacked a part](picture-lost-a-downloaded-part.md) | Wrong answer |
 | [After joining a team, one's own key counted as taken](joining-a-team-took-ones-own-key.md) | Wrong answer |
 | [An area narrower than a pixel vanished](narrow-areas-vanished.md) | Wrong answer |
 | [An order was delivered though its job was forgotten](order-delivered-though-its-job-was-forgotten.md) | Wrong answer |
@@ -475,6 +536,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [KML ordered the wrong ground](kml-ordered-the-wrong-ground.md) | Wrong answer |
 | [KML's data fields were read as shapes](kml-data-fields-were-shapes.md) | Wrong answer |
 | [More time made a STAPI order fail](stapi-more-time-refused.md) | Wrong answer |
+| [No search found a product that expiry had spared](no-search-found-a-spared-product.md) | Wrong answer |
 | [Orders for later days took today's capacity](later-orders-took-today.md) | Wrong answer |
 | [Parts with one box were taken for the same ground](parts-with-one-box-were-taken-for-the-same-ground.md) | Wrong answer |
 | [Removing one's own webhook took the team's too](removing-a-webhook-took-the-teams.md) | Wrong answer |
@@ -483,6 +545,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [The pool submitted a try that was hours old](the-pool-submitted-a-try-that-was-hours-old.md) | Wrong answer |
 | [The repeat of an old order was answered 409](old-order-not-known-again.md) | Wrong answer |
 | [Two fleets gave their messages the same `webhook-id`](two-fleets-shared-a-webhook-id.md) | Wrong answer |
+| [`cancel` and `status` said that an active standing order was never admitted](standing-order-never-admitted.md) | Wrong answer |
 
 ## Planning and repair
 
@@ -508,10 +571,15 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A new job was taken for one that had ended](a-new-job-taken-for-an-ended-one.md) | Other broken promise |
 | [A plan did not allow for its own commands](slow-uplink.md) | Other broken promise |
 | [A postponed step took a slot of its own job](a-postponed-step-took-its-own-jobs-slot.md) | Other broken promise |
+| [A reader has no plan after its source has moved](a-reader-has-no-plan-after-its-source-has-moved.md) | Other broken promise |
+| [A reader is admitted on a product that is out of reach](a-reader-is-admitted-on-a-product-out-of-reach.md) | Other broken promise |
+| [A reader was admitted on a source that had no plan](a-reader-was-admitted-on-a-source-without-a-plan.md) | Other broken promise |
+| [A reader was planned with an input of no size](a-reader-was-planned-with-an-input-of-no-size.md) | Other broken promise |
 | [A repair booked room for data that had gone](a-repair-booked-room-for-data-that-had-gone.md) | Other broken promise |
 | [A repair forgot that a plug-in had failed](a-repair-forgot-a-failed-plug-in.md) | Other broken promise |
 | [A repair withdrew a pass that its satellite still pointed for](pass-withdrawn-from-its-station.md) | Other broken promise |
 | [A repair's slack made a job late](slack-made-a-job-late.md) | Other broken promise |
+| [A short deadline failed a stranger's order](a-short-deadline-failed-a-strangers-order.md) | Other broken promise |
 | [A slow step failed its job on full batteries](slow-step-failed-on-full-batteries.md) | Other broken promise |
 | [A slow step took a later job's energy](slow-step-took-energy.md) | Other broken promise |
 | [A slow step was cut short twice](slow-step-was-cut-twice.md) | Other broken promise |
@@ -523,6 +591,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A step that kept to its figure was logged as slow](slow-step-kept-to-its-figure.md) | Other broken promise |
 | [After a host was replaced, jobs were refused for low batteries that were not low](assumed-charge-was-called-a-low-battery.md) | Other broken promise |
 | [After a step of its clock, a shard took no submissions](a-step-looked-like-a-backlog.md) | Other broken promise |
+| [An announced outage made a reader late](an-announced-outage-made-a-reader-late.md) | Other broken promise |
 | [An early delivery left a booked pass unanswered](an-early-delivery-left-a-pass-unanswered.md) | Other broken promise |
 | [An idle cluster refused jobs for low batteries that were not low](slack-was-called-a-low-battery.md) | Other broken promise |
 | [An order was refused if its next daylight was over two days off](daylight-was-sought-for-two-days.md) | Other broken promise |
@@ -555,6 +624,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A job that would just fit a small store got a false reason](small-store-reason.md) | Wrong answer |
 | [A job was refused, as the way to a station was overlooked](way-to-a-station-was-overlooked.md) | Wrong answer |
 | [A long wait was blamed on the processors](a-long-wait-was-blamed-on-processors.md) | Wrong answer |
+| [A reader was refused for sites that were up](a-reader-was-refused-for-sites-that-were-up.md) | Wrong answer |
 | [A share beside plans that were not yet summed](a-share-beside-plans-not-yet-summed.md) | Wrong answer |
 | [A step that only a station could run was refused](step-only-for-stations.md) | Wrong answer |
 | [A window that took in a minute of the next dawn lost its last light](a-minute-of-dawn-cost-the-last-light.md) | Wrong answer |
@@ -577,6 +647,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A product that was put by could not be reclaimed](a-put-by-product-was-out-of-reach.md) | Lost data |
 | [A product whose last copy could not be read was not reported as missing](an-unreadable-last-copy-was-not-missing.md) | Lost data |
 | [A refusal's advice removed a last copy](advice-removed-a-last-copy.md) | Lost data |
+| [A remembered sum vouched for a bad copy](a-remembered-sum-vouched-for-a-bad-copy.md) | Lost data |
 | [A repair served parts that it had yet to check](repair-served-unchecked-parts.md) | Lost data |
 | [A site gave up good pieces for a copy that it could not read](pieces-went-before-their-product-was-read-back.md) | Lost data |
 | [A site that could not read a product kept its place](a-bad-disk-kept-its-place.md) | Lost data |
@@ -595,13 +666,17 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Products were deleted for a bad read](deleted-on-a-bad-read.md) | Lost data |
 | [The first old disk to return destroyed the product on the second](first-old-disk-destroyed-a-product.md) | Lost data |
 | [A delivery waited because its site was blamed for another job](delivery-waited-for-a-doubt.md) | Other broken promise |
+| [A download that ended early kept its part](a-download-that-ended-early-kept-its-part.md) | Other broken promise |
 | [A download that one site fetched from another ignored the line](download-ignored-the-line.md) | Other broken promise |
 | [A job failed because its two product sites did not hear the station that had its product](product-sites-did-not-hear-a-station.md) | Other broken promise |
 | [A lost product kept its sites unready](a-lost-product-kept-sites-unready.md) | Other broken promise |
 | [A lost product was taken for a slow one until after the deadline](lost-product-taken-for-slow.md) | Other broken promise |
+| [A stand-in kept its unfinished copies](a-stand-in-kept-its-unfinished-copies.md) | Other broken promise |
 | [Copies made during an outage stayed for ever](surplus-products-stayed.md) | Other broken promise |
+| [Copies took the room of an admitted job](copies-took-the-room-of-an-admitted-job.md) | Other broken promise |
 | [Jobs failed because one product site sent heartbeats but took no job data](product-site-took-no-job-data.md) | Other broken promise |
 | [Jobs failed because their products landed on a station that could send no job data](product-stranded-at-its-station.md) | Other broken promise |
+| [Lone products waited half an hour for slots](lone-products-waited-half-an-hour-for-slots.md) | Other broken promise |
 | [Lost messages kept a product single](lost-messages-kept-a-product-single.md) | Other broken promise |
 | [No new capture for a stranded product](no-new-capture-for-a-stranded-product.md) | Other broken promise |
 | [One station that could not read its pieces failed jobs](a-station-could-not-read-a-product.md) | Other broken promise |
@@ -622,24 +697,34 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Ground control that was behind delivered nothing](confirmations-were-never-fresh.md) | Other broken promise |
 | [Half an event ended a client's stream of changes](half-an-event-ended-the-stream.md) | Other broken promise |
 | [Links were plain HTTP behind a proxy that ends TLS](links-behind-a-tls-proxy.md) | Other broken promise |
+| [One analyst's dry runs stopped all others](one-analysts-dry-runs-stopped-all-others.md) | Other broken promise |
 | [One huge job ended the submission of all later ones](one-huge-job-ended-a-submission.md) | Other broken promise |
+| [Paced batches, and batches that accept offers, gave up jobs that would have fitted](batches-gave-jobs-up.md) | Other broken promise |
+| [Some 503 had no `Retry-After`](some-503-had-no-retry-after.md) | Other broken promise |
 | [The client misread answers](the-client-misread-answers.md) | Other broken promise |
+| [The pool of a run forgot an order's first try](the-pool-forgot-a-first-try.md) | Other broken promise |
 | [Too many signs of life](too-many-signs-of-life.md) | Other broken promise |
+| [Unread streams of changes took gigabytes](unread-streams-took-gigabytes.md) | Other broken promise |
 | [A client that ignored `Retry-After` delayed everybody](turning-away-took-the-processor.md) | Security hole, crash or hang |
+| [A lack of files crashed a site](a-lack-of-files-crashed-a-site.md) | Security hole, crash or hang |
 | [A start without a date in UTC got 500](an-odd-start-got-500.md) | Security hole, crash or hang |
 | [An acknowledgement was counted twice](an-acknowledgement-counted-twice.md) | Security hole, crash or hang |
 | [An old ETag crashed each leader in turn](an-old-etag-crashed-the-leader.md) | Security hole, crash or hang |
+| [Batches stopped the desk's orders](batches-stopped-the-desks-orders.md) | Security hole, crash or hang |
 | [Idle connections used up a site's files](idle-connections-used-up-files.md) | Security hole, crash or hang |
 | [Unconfirmed tries kept their turns](unconfirmed-tries-kept-their-turns.md) | Security hole, crash or hang |
+| [A STAPI order was captured after its dates, and was reported as completed](stapi-captured-after-its-dates.md) | Wrong answer |
 | [A cancellation was carried out after its try was over](a-cancellation-outlived-its-try.md) | Wrong answer |
 | [A confirmation of another request](confirmation-of-another-request.md) | Wrong answer |
 | [A confirmation whose body was held up made its change late](a-stalled-confirmation-made-a-late-change.md) | Wrong answer |
 | [A first submission was called a repeat](a-first-submission-was-called-a-repeat.md) | Wrong answer |
+| [A host that an upgrade had missed made commands blame the URL](a-missed-host-made-commands-blame-the-url.md) | Wrong answer |
 | [A job in a batch started later than it had asked](a-batch-counted-from-each-turn.md) | Wrong answer |
 | [A job that was sent again started late](a-resent-job-started-late.md) | Wrong answer |
 | [A repeat was called invalid once the fleet had changed](a-repeat-was-called-invalid.md) | Wrong answer |
 | [A request that offered HTTP/2 lost its body](offer-of-http-2-lost-the-body.md) | Wrong answer |
 | [A site that had been paused refused a resent job](a-paused-site-refused-a-resent-job.md) | Wrong answer |
+| [A stream that had not caught up ended properly](a-stream-that-had-not-caught-up-ended-properly.md) | Wrong answer |
 | [A waking site carried out tries that had been given up](given-up-tries-carried-out.md) | Wrong answer |
 | [An abandoned change was made behind a proxy](our-clients-abandoned-change-was-made.md) | Wrong answer |
 | [An analyst's cursor was refused after a restore](analyst-s-cursor-was-refused.md) | Wrong answer |
@@ -671,7 +756,9 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 |---|---|
 | [A new first token voided a cluster's saved pieces](new-token-voided-saved-pieces.md) | Lost data |
 | [Made-up pieces changed a product that was delivered before](made-up-pieces-changed-a-product.md) | Lost data |
+| [A certificate that no client accepts was taken](a-certificate-that-no-client-accepts-was-taken.md) | Other broken promise |
 | [A new first token ended every link](new-token-ended-every-link.md) | Other broken promise |
+| [No quota counted a job's own size](no-quota-counted-a-jobs-own-size.md) | Other broken promise |
 | [A control bundle could be replayed after a restart](control-bundle-replayed-after-restart.md) | Security hole, crash or hang |
 | [A first token that had been replaced could still sign warrants, seals and marks](replaced-token-still-signed.md) | Security hole, crash or hang |
 | [A flood of TLS handshakes deposed the leader](handshakes-deposed-the-leader.md) | Security hole, crash or hang |
@@ -685,6 +772,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Handshakes went to callers who were about to give up](handshakes-went-to-those-who-had-given-up.md) | Security hole, crash or hang |
 | [One bad message from a member did lasting harm](one-bad-message.md) | Security hole, crash or hang |
 | [One dishonest member could use up another's memory, disk or time](members-were-not-rationed.md) | Security hole, crash or hang |
+| [The environment's proxy got the operator's token](the-environments-proxy-got-the-token.md) | Security hole, crash or hang |
 | [The first token went to whoever took a down site's port](first-token-sent-to-strangers.md) | Security hole, crash or hang |
 | [The token of `endpoints.json` outlived its port](the-first-token-outlived-its-port.md) | Security hole, crash or hang |
 | [With many tokens, each change cost megabytes, and a burst deposed the leader](all-tokens-were-one-value.md) | Security hole, crash or hang |
@@ -698,6 +786,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 |---|---|
 | [A copy that was set aside could excuse a late job](set-aside-excused-a-late-job.md) | Lost data |
 | [The check passed records that break promise 2](check-missed-lost-copies.md) | Lost data |
+| [A host's stop began before its declared fault](a-hosts-stop-began-before-its-declared-fault.md) | Other broken promise |
 | [A merge misordered events of one time](merge-misordered-events-of-one-time.md) | Other broken promise |
 | [A simulated station that was busy for a moment lost a booked pass](a-busy-simulated-station-lost-a-booked-pass.md) | Other broken promise |
 | [A test of Ctrl-C failed in a background shell](ctrl-c-test-in-a-background-shell.md) | Other broken promise |
@@ -739,6 +828,8 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [The job page misled](the-job-page-misled.md) | Other broken promise |
 | [The same unexplained incidents were logged hundreds of times](unexplained-incidents-repeated.md) | Other broken promise |
 | [A pause's reason could command a terminal, and two keys had no link](escape-codes-and-dots.md) | Security hole, crash or hang |
+| [A study of an export lost jobs that the fleet had admitted](an-export-lost-jobs.md) | Wrong answer |
+| [A study of an export took its rate for up to 24 times too low](an-export-diluted-its-rate.md) | Wrong answer |
 | [An analyst's console was live while a control site was down](analysts-console-missed-a-down-site.md) | Wrong answer |
 | [An incident stayed open for good, and others lost their jobs](incidents-out-of-order.md) | Wrong answer |
 | [An open console listed expired products as delivered](an-open-console-missed-expiry.md) | Wrong answer |
@@ -748,20 +839,32 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Previews that had just gone were called missing](previews-went-while-the-sites-were-asked.md) | Wrong answer |
 | [The console showed old figures as live, and an unread list as empty](the-console-called-old-figures-live.md) | Wrong answer |
 | [The trail blamed an order's owner](the-trail-blamed-an-orders-owner.md) | Wrong answer |
+| [`--purchases` bought a station that `--base` had added](purchases-ignored-the-base.md) | Wrong answer |
+| [`explain` counts the overrun of a plug-in as waiting](an-overrun-counted-as-waiting.md) | Wrong answer |
 | [`explain` put time and steps in the wrong place](explained-wrongly.md) | Wrong answer |
 | [`explain` said that a delivered order was never admitted](explain-denied-an-order.md) | Wrong answer |
+| [`performance` gave the declared figures of a plug-in as observed](performance-echoed-the-fleet-file.md) | Wrong answer |
+| [`status` said that nothing binds while the processors of the stations were full](use-left-out-the-stations.md) | Wrong answer |
 
 ## The object store and expiry
 
 | bug | harm |
 |---|---|
+| [A change of stores left products behind](a-change-of-stores-left-products-behind.md) | Lost data |
 | [A copy of a data folder deleted the original's products](a-copy-deleted-the-originals-objects.md) | Lost data |
+| [A large object store was read too slowly to find damage](a-large-store-was-read-too-slowly.md) | Lost data |
+| [A renewal of the mark erased a dispute](a-renewal-erased-a-dispute.md) | Lost data |
+| [A restore during a change of stores asked only one of them](a-restore-asked-only-one-store.md) | Lost data |
 | [A restored copy deleted the live fleet's products](objects-had-no-owner.md) | Lost data |
+| [A resumed snapshot deleted at once, and a reboot stopped all deletions](a-resumed-snapshot-deleted-at-once.md) | Lost data |
+| [A running copy won the new mark, and deleted the original's product](a-running-copy-won-the-new-mark.md) | Lost data |
 | [A variable in the environment sent products to another server](the-environment-chose-the-store.md) | Lost data |
 | [An image of a machine passed for its original](an-image-passed-for-its-original.md) | Lost data |
 | [An object that a failed upload had left counted as a copy](spoilt-objects.md) | Lost data |
+| [An old store was forgotten while it lacked its objects](an-old-store-was-forgotten-while-it-lacked-objects.md) | Lost data |
 | [Failed reads and deletions raised no alert, and held up all the rest](the-stores-failures-had-no-owner.md) | Lost data |
 | [Nothing noticed that the object store had lost a product](lost-objects-went-unnoticed.md) | Lost data |
+| [A product expired before its delivery was logged](a-product-expired-before-its-delivery-was-logged.md) | Other broken promise |
 | [An accent in a comment hid the object store's keys](an-accent-hid-the-stores-keys.md) | Other broken promise |
 | [Any 404 from the store counted as a deletion or a loss](any-404-meant-absent.md) | Other broken promise |
 | [Expiry was up to eight hours late](expiry-followed-the-archive.md) | Other broken promise |
@@ -771,3 +874,4 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A reader that the object store held up failed for an unknown cause](a-reader-did-not-name-the-store.md) | Wrong answer |
 | [A wrong object was served as the product](a-wrong-object-was-served.md) | Wrong answer |
 | [The changes called a deleted product expired](a-deleted-product-was-called-expired.md) | Wrong answer |
+| [The last site to get the store called sound products lost](the-last-site-called-stored-products-lost.md) | Wrong answer |

@@ -9,10 +9,14 @@ import tomli_w
 from msgspec.structs import asdict, replace
 
 from overfly.aio.bridge import awaited
+from overfly.ground.products.bin import BIN_WALL_S, Bin
 from overfly.model.errors import Unavailable
+from overfly.model.future import spawn
+from overfly.model.jobs.job import Delivery
 from overfly.model.ports import PRODUCTS
 from overfly.runtime.node.disk import holds
 from overfly.runtime.node.object_store import S3ObjectStore
+from overfly.simulation.disk import MemoryDisk
 from tests.cluster.fleets import events, eventually, three_site_fleet
 from tests.cluster.test_catalogue import answer
 from tests.cluster.test_desk import PORTS, assert_no_bugs, command, connect, terms
@@ -28,6 +32,26 @@ def server() -> Iterator[Server]:
 
 def have_all_uploaded(data: Path) -> bool:
     return not any(holds(folder, PRODUCTS) for folder in (data / "disks/nodes").iterdir())
+
+
+def empty_the_bin(server: Server, key: str, delivery: Delivery) -> None:
+    """Do what a site does a week later, in the folder of each fleet that has put this product in its bin."""
+
+    async def empty(owner: str) -> None:
+        bin = Bin(MemoryDisk(), S3ObjectStore(server.settings, owner))
+        assert await bin.has(key, delivery)
+        bin.add_soon(key, delivery)
+        [(row, deletion)] = bin.to_add("")
+        await bin.add(row, deletion, BIN_WALL_S)
+        [(row, deletion)] = bin.to_delete("", 0, 2 * BIN_WALL_S)
+        await bin.delete(row, deletion)
+        assert not await bin.has(key, delivery)
+
+    async def scenario() -> None:
+        for owner in {name.split("/")[0] for name in {*server.names()} - {*server.names_outside_bin()}}:
+            await awaited(spawn(empty(owner)))
+
+    asyncio.run(scenario())
 
 
 def test_a_replaced_object_has_another_tag_and_no_error_tells_the_keys(
@@ -76,17 +100,23 @@ def test_a_product_moves_to_the_store_once_that_works_and_is_served_saved_and_de
         assert [item["id"] for item in client.search()] == ["a"]
         command("backup", tmp_path / "backup", "--data", data)
         assert [path.read_bytes() for path in tmp_path.glob("backup/products/*")] == [product]
-        names = server.names()
+        names, delivery = server.names(), client.wait("a").delivery
         command("restore", tmp_path / "backup", "--fleet", fleet_file, "--data", copy := tmp_path / "copy")
         with up(fleet_file, copy), connect(copy) as rehearsal:
             eventually(lambda: len(server.names()) == 2)
             eventually(lambda: have_all_uploaded(copy))
             rehearsal.delete_product("a")
             eventually(lambda: server.names_outside_bin() == names)
+        assert len(server.names()) == 2
+        empty_the_bin(server, "a", delivery)
+        assert server.names() == names
         assert client.product("a") == product
         client.delete_product("a")
         eventually(lambda: not server.names_outside_bin())
         assert_no_bugs(data)
+    assert server.names() == names
+    empty_the_bin(server, "a", delivery)
+    assert server.names() == []
     (tmp_path / "plain").mkdir()
     refusal = command("up", "--fleet", three_site_fleet(tmp_path / "plain"), "--data", data, code=2)
     assert server.settings.url in refusal

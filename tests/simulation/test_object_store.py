@@ -9,6 +9,7 @@ from overfly.ground.products.tenancy import LOOK_WALL_S, RENEW_WALL_S, SETTLE_WA
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.ports import PRODUCTS
+from overfly.model.timeouts import HUNG_WALL_S
 from overfly.simulation.object_store import SimulatedObjectStore
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_accepted_loss import lose_the_records
@@ -29,6 +30,10 @@ def short_bin(monkeypatch: pytest.MonkeyPatch) -> None:
 
 def wait_for_the_bin(stage: Stage) -> None:
     stage.run(A_BIN_WALL_S * stage.world.timeline.speed)
+
+
+def notices(stage: Stage) -> int:
+    return sum("/bin/" in name for name in stage.world.bucket.marks)
 
 
 def staged(folder: Path, *keys: str) -> Stage:
@@ -190,11 +195,15 @@ def test_an_object_that_cannot_be_put_or_deleted_is_reported_and_holds_up_no_oth
 
 
 def test_an_upload_that_reaches_the_store_after_the_deletion_is_deleted_too(tmp_path: Path) -> None:
+    """The product goes into the bin while the store lacks it, and the upload takes as long as any call may."""
     until_moved(stage := staged(tmp_path))
     bucket, late = stage.world.bucket, dict(stage.world.bucket.objects)
     remove(stage, "deleted")
+    bucket.objects.clear()
     stage.until("archived")
     stage.run(300)
+    assert late and bucket.objects == {} and notices(stage) == 1
+    stage.run(HUNG_WALL_S * stage.world.timeline.speed - 300)
     bucket.objects |= late
     wait_for_the_bin(stage)
     assert bucket.objects == {}

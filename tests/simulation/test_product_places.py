@@ -15,6 +15,7 @@ from overfly.model.future import Future
 from overfly.simulation.object_store import SimulatedObjectStore
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_archive import until_archived
+from tests.simulation.test_object_store import notices
 from tests.simulation.test_partial_cuts import drop
 from tests.simulation.test_removals import core, holders, remove
 from tests.swarm.removing import OBJECT_STORE, with_settings
@@ -135,7 +136,9 @@ def test_a_product_in_the_store_outlasts_both_its_sites_disks(stage: Stage) -> N
     stage.keeps_every_promise()
 
 
-def test_an_outage_of_the_store_only_puts_off_an_upload_and_a_deletion(stage: Stage) -> None:
+def test_an_outage_of_the_store_only_puts_off_an_upload_and_a_deletion(
+    stage: Stage, monkeypatch: pytest.MonkeyPatch
+) -> None:
     bucket = stage.world.bucket
     bucket.is_down = True
     stage.until("store_failing")
@@ -150,7 +153,13 @@ def test_an_outage_of_the_store_only_puts_off_an_upload_and_a_deletion(stage: St
     assert stage.ask(stage.leader(), "product", "a").code == 410
     bucket.is_down = False
     stage.run(900)
-    assert sum("/bin/" in name for name in bucket.marks) == 1
+    assert notices(stage) == 1 and len(bucket.objects) == 1
+    bucket.is_down = True
+    monkeypatch.setattr("overfly.ground.products.bin.BIN_WALL_S", 0)
+    stage.run(3600)
+    bucket.is_down = False
+    stage.run(300)
+    assert bucket.objects == {} and notices(stage) == 0
     stage.keeps_every_promise()
 
 

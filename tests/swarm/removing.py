@@ -103,10 +103,12 @@ def removing(seed: int, base: type[Trial]) -> type[Trial]:
 
         def judge(self) -> Outcome:
             outcome = super().judge()
-            return Outcome(
-                outcome.problems + self._watch.finish(),
-                outcome.figures | {"removed": len(self._watch.removed_s)},
-            )
+            problems = outcome.problems + self._watch.finish()
+            figures = outcome.figures | {"removed": len(self._watch.removed_s)}
+            self._write = lambda *_: None  # The record has been closed and checked.
+            stored = set(self.world.bucket.objects)
+            problems += self._watch.empty_the_bin()
+            return Outcome(problems, figures | {"emptied": len(stored - self.world.bucket.objects.keys())})
 
     return RemovingTrial
 
@@ -171,6 +173,34 @@ class RemovalWatch:
 
     def finish(self) -> list[str]:
         return [*self._problems, *self._leftovers()]
+
+    def empty_the_bin(self) -> list[str]:
+        """Play on as if the bin's time were up. The store must then have lost the removed products, and no other."""
+        bucket, removed = self._world.bucket, set(self.removed_s)
+        if not (before := set(bucket.objects)):
+            return []
+        with patch("overfly.ground.products.bin.BIN_WALL_S", 0):
+            self._trial.run((SETTLE_WALL_S + LOOK_WALL_S + FROZEN_WALL_S) * self._world.timeline.speed)
+        may_stay = self._objects_of(lambda key: key not in removed)
+        must_stay = before & self._objects_of(lambda key: key not in self.removed_s)
+        return [
+            *(
+                f"removal: the object store still has {name}"
+                for name in sorted(bucket.objects.keys() - may_stay)
+            ),
+            *(
+                f"removal: the object store has lost {name}"
+                for name in sorted(must_stay - bucket.objects.keys())
+            ),
+        ]
+
+    def _objects_of(self, is_meant: Callable[[str], bool]) -> set[str]:
+        return {
+            name_of(self._world.store_owner, it.key, it.delivery, index)
+            for it in self._trial.records()
+            if it.delivery and is_meant(it.key)
+            for index in parts_of(it.delivery)
+        }
 
     def _leftovers(self) -> Iterator[str]:
         long_ago_s = self._trial.now_s - FROZEN_WALL_S * self._world.timeline.speed

@@ -2,6 +2,8 @@
 
 import pytest
 
+from overfly.ground.products.tenancy import RENEW_WALL_S
+from overfly.simulation.object_store import SimulatedObjectStore
 from tests.swarm.seeds import FIRST_GROWN, FIRST_REMOVING, GROUND_SEEDS, LOW_SPEED_SEEDS, play
 
 
@@ -13,3 +15,16 @@ def test_a_removed_product_is_gone_for_good_and_no_other_is(seeds: range) -> Non
     results = [play(FIRST_REMOVING + seed) for seed in seeds]
     assert {result.seed: result.problems[:3] for result in results if result.problems} == {}
     assert sum(result.figures["removed"] for result in results) > 0
+
+
+def test_a_bin_whose_time_is_up_among_the_faults_is_emptied(monkeypatch: pytest.MonkeyPatch) -> None:
+    """These seeds have an object store."""
+    deleted, delete = set[str](), SimulatedObjectStore.delete
+    monkeypatch.setattr(
+        SimulatedObjectStore, "delete", lambda it, name: deleted.add(name) or delete(it, name)
+    )
+    monkeypatch.setattr("overfly.ground.products.bin.BIN_WALL_S", RENEW_WALL_S)
+    results = [play(FIRST_REMOVING + seed) for seed in (5, 10, 12, 14, GROUND_SEEDS[0], FIRST_GROWN + 5)]
+    assert {result.seed: result.problems[:3] for result in results if result.problems} == {}
+    after_the_end = sum(result.figures["emptied"] for result in results)
+    assert sum("/bin/" not in name for name in deleted) > after_the_end

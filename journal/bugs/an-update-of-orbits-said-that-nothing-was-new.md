@@ -15,3 +15,5 @@ The site keeps the review, so it outlasts the term that a change of nodes ends. 
 **Test.** `test_a_slow_review_of_new_orbits_answers_a_later_try` and the three tests after it in `tests/simulation/test_slow_answers.py`.
 
 **Cost.** None. If the leader is lost between the commit and the answer, the next try still hears that nothing is new, as after any lost answer.
+
+`tests/known_issues/test_lost_answers.py` shows what is left.

@@ -13,3 +13,5 @@
 **Test.** `test_previews_that_go_while_the_sites_are_asked_are_not_called_missing`.
 
 **Cost.** A 404 takes a second read of the record. An empty list takes none, since clients poll for it. So a site that keeps none can still give one empty list before the 410.
+
+`tests/known_issues/test_previews.py` shows what is left.

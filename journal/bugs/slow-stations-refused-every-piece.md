@@ -28,3 +28,5 @@ A piece that comes again is `stored` as of that moment, since its bytes are dura
 **Cost.** A late piece takes three syncs in place of one.
 
 **What remains.** A kill between a commit and its `stored` still gives a `kept` alone, which the contract allows. A satellite with slow syncs still takes nothing.
+
+`tests/known_issues/test_slow_satellites.py` shows what is left.

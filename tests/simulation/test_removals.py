@@ -133,6 +133,32 @@ def test_a_tombstone_outlasts_the_loss_of_its_jobs_segment_while_an_old_disk_has
     assert {stage.ask(site, "product", "a").code for site in disks} == {410} and holders(stage) == []
 
 
+@pytest.mark.parametrize("how", ["deleted", "expired"])
+def test_a_copy_that_a_site_takes_between_its_start_and_its_first_look_at_the_records_is_discarded(
+    tmp_path: Path, how: str
+) -> None:
+    stage = Stage(tmp_path, chain())
+    until_archived(stage)
+    world, delivery = stage.world, stage.ask(stage.leader(), "status", "a").record.delivery
+    behind = next(it for it in holders(stage) if it != core(stage).host.name)
+    site, answers = next(it for it in world.fleet.sites if it not in holders(stage)), world.cluster.answers
+    world.cluster.answers = lambda name: name != behind and answers(name)
+    stage.run(600)
+    remove(stage, how)
+    stage.run(3600)
+    world.cluster.answers = lambda name: name not in (behind, site) and answers(name)
+    world.machines[site].disk.sync()
+    world.machines[site].kill()
+    world.restart(site, world.machines[site].disk.after_crash())
+    world.cluster.settle()
+    stage.run(300)
+    assert result(stage, spawn(world.machines[site].core.products.replicate("a", delivery))).code == 200
+    assert site in holders(stage)
+    world.cluster.answers = answers
+    stage.run(600)
+    assert holders(stage) == []
+
+
 def test_a_station_that_was_away_gives_up_its_pieces_and_hands_them_to_no_site(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain())
     stations = {station.name for station in stage.world.fleet.stations}

@@ -268,6 +268,7 @@ class SiteCore(StationCore):
         elif owners_in(self.host.disk.labels):
             spawn(note_no_store(self.host))
         spawn(self._product_sweep.work())
+        spawn(self._product_sweep.discard_removed(self._reaper.informed))
 
     def jobs(self) -> list[str]:
         return list(self.leader.sequencer.jobs.saved) if self.leader else super().jobs()

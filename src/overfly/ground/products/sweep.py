@@ -11,10 +11,11 @@ only by a whole sweep that began after the site's start and after its latest bad
 from contextlib import suppress
 from itertools import islice
 
-from overfly.ground.products.parts import parts_of
+from overfly.ground.products.parts import entries_after, parts_of
 from overfly.ground.products.store import ProductStore
 from overfly.ground.records.archive import Archive
 from overfly.model.errors import Unavailable
+from overfly.model.future import Future
 from overfly.model.ports import PRODUCTS, Host, sleep
 from overfly.model.timeouts import REST_WALL_S, SILENT_WALL_S
 
@@ -52,14 +53,26 @@ class Sweep:
             while self.has_verified_the_disk and host.now() < due_s - REST_WALL_S * host.speed:
                 await sleep(host, min(due_s - host.now(), SILENT_WALL_S * host.speed))
 
+    async def discard_removed(self, informed: Future[None]) -> None:
+        """Discard the removed products that came before this site knew of removals, and that its reaper had passed.
+
+        A site takes copies while it cannot read the records, and their sender may be behind too: see `prompter.py`.
+        """
+        await informed
+        host, after = self._host, ""
+        while found := entries_after(host.disk, after, _BATCH):
+            for key, delivery in found.items():
+                if self._products.is_removed(key, delivery):
+                    self._products.discard(key, delivery)
+            after = max(found)
+            await sleep(host, REST_WALL_S * host.speed)
+
     async def _read_products(self, after: str) -> None:
         disk, shelf, pause_s = self._host.disk, self._products.shelf, REST_WALL_S * self._host.speed
         while keys := [key for key, _ in islice(disk.labels(PRODUCTS, after), _BATCH)]:
             for key in keys:
                 if (delivery := shelf.entry(key)) is not None and self._products.is_removed(key, delivery):
-                    self._products.discard(
-                        key, delivery
-                    )  # It may have come after the reaper: see `prompter.py`.
+                    self._products.discard(key, delivery)
                 elif delivery is not None:
                     for index in parts_of(delivery):
                         data = shelf.read(key, delivery, index)

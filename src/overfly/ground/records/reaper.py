@@ -17,7 +17,7 @@ from overfly.ground.records.schema import TOMBSTONE, UNLOGGED, Head, decode_reco
 from overfly.model import codec
 from overfly.model.errors import Unavailable
 from overfly.model.events.jobs import RemovalFound
-from overfly.model.future import spawn
+from overfly.model.future import Future, spawn
 from overfly.model.identity import FIRST_ERA, Era
 from overfly.model.jobs.expiry import Horizon
 from overfly.model.jobs.job import Delivery, JobRecord
@@ -63,6 +63,8 @@ class Reaper:
 
     def __post_init__(self) -> None:
         disk = self._host.disk
+        self.informed = Future[None]()
+        """Resolved once the reaper has first caught up. Before that, `is_removed` may not know what the walks passed."""
         self._place = _place_in(disk.labels)
         if disk.label(DAMAGE, DAMAGE) is not None:
             self._move_to(_Place(self._place.era, self._place.horizon))
@@ -99,6 +101,8 @@ class Reaper:
             await self._walk("products", head.count * bool(head.horizon.products_s), self._discard_expired)
             await self._walk("histories", self._place.products * bool(head.horizon.jobs_s), self._thin)
             self._done = head, revision
+            if not self.informed.done:
+                self.informed.resolve(None)
         self._is_working = False
 
     async def _read_tombstones(self, revision: int) -> None:

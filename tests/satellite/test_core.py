@@ -468,6 +468,19 @@ def test_a_clock_that_jumps_ahead_expires_nothing_until_the_ground_agrees(restar
     assert "released mask" in b.until(b.now() + SWEEP_S)
 
 
+@pytest.mark.parametrize("is_new", [False, True])
+def test_a_job_that_goes_on_after_it_has_expired_runs_only_its_new_attempts(is_new: bool) -> None:
+    b, mask = after_the_usual_job(), MASK
+    held, route = b.core.store.pieces(CAP.output)[0], SourceRoute(A, B, (TO_B,), 610, issued_s=1)
+    bundle = DataBundle(held.piece, route, b.core.store.read(held), sequence=1)
+    assert "released mask" in b.until(EXPIRES_S + SWEEP_S)
+    if is_new:  # It was planned before this node noticed the expiry.
+        mask = replace(mask, output=Output("port", "mask", 2), issued_s=EXPIRES_S)
+    b.is_told(replace(command(mask, revision=2), expires_s=2 * EXPIRES_S))
+    heard = b.receives(A, bundle) + b.until(b.now() + 30)
+    assert "stored cap" in heard and heard.count("computed mask") == is_new
+
+
 def test_a_job_whose_end_is_never_heard_is_reported_again_and_at_last_expires() -> None:
     b = after_the_usual_job()
     b.is_confirmed_by(C)

@@ -119,6 +119,7 @@ class ComputingStation(StationCore, Worker):
                 self._report_holdings(message.job)
             case msg.Ended():
                 if self._stop(message.job_id):
+                    self._ended.add(message.job_id)
                     self.store.release(
                         h for h in self.store.ending_with(message.job_id) if not h.piece.is_product
                     )
@@ -144,11 +145,12 @@ class ComputingStation(StationCore, Worker):
                 held.source_routes = []
         return has_stopped
 
-    def _end(self, job: JobId) -> None:
+    def _end(self, job: JobId) -> bool:
         """Stop a job that has expired. Its pieces stay until the leader says that it has ended, so ask that."""
-        self._stop(job)
+        has_stopped = self._stop(job)
         if job.key in self.store.jobs:
             self._outbox.report(job.key)
+        return has_stopped
 
     def _report_pieces(self, job: str) -> None:
         self._unreported.discard(job)

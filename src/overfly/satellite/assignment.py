@@ -25,6 +25,8 @@ class Assignment:
     """How often the job has been reported for being overdue under its latest command."""
     _reminded_s: float = -math.inf
     command: Command | None = None
+    issued_s: float = -math.inf
+    """When the latest task of any of its commands was issued."""
     begins_s: float = -math.inf
     """The first slot of any task or transfer in the command. Until then, the job is only waiting."""
     made: dict[Output, float] = field(default_factory=dict)
@@ -83,6 +85,7 @@ class Assignment:
 
     def follow(self, command: Command) -> None:
         self.command, self.reminders = command, 0
+        self.issued_s = max([self.issued_s, *(task.issued_s for task in command.tasks)])
         slots_s = [task.start_s for task in command.tasks] + [t.route[0].start_s for t in command.transfers]
         self.begins_s = min(slots_s, default=-math.inf)
         self._fail_again()

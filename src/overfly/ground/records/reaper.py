@@ -64,7 +64,7 @@ class Reaper:
     def __post_init__(self) -> None:
         disk = self._host.disk
         self.informed = Future[None]()
-        """Resolved once the reaper has first caught up. Before that, `is_removed` may not know what the walks passed."""
+        """Resolved once the reaper has caught up. Before that, `is_removed` may not know what the walks passed."""
         self._place = _place_in(disk.labels)
         if disk.label(DAMAGE, DAMAGE) is not None:
             self._move_to(_Place(self._place.era, self._place.horizon))

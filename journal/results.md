@@ -95,6 +95,8 @@ The fixes raise the data format to 11 and the protocol to 5.
 | pixels2, the fixes of products | `7491c7ea` | 8 | All are fixed, in `47b450ad`, `b781a140` and `ac05d213`. **Three cases of mixed scenes are open.** Those fixes have had no independent test. |
 | store2, the fixes of stores and backups | `9b3eb3a6` | 6 | All are fixed in `9c7f76ff`. Three were new with the fixes, and two of those lost data. That commit has had no independent test. |
 
+The swarm found two more, which are fixed: a restarted site took back a removed product (`9919d634`), and the fixes for sources let a node run an expired job's attempts again (`17357f44`).
+
 The work on the fixes showed five more bugs, which are **open:** a moved source whose reader finds no plan, cells that are admitted and then cancelled, an update of the orbits whose leader is lost after its commit, a piece of over 4 GB that the fleet file accepts, and green in a plug-in's past imagery.
 
 # Results of release 0.4.0

@@ -1,26 +1,26 @@
 # Every bug, by mechanism
 
-`scripts/bug_index.py` makes this list of 764 bugs from their pages.
+`scripts/bug_index.py` makes this list of 773 bugs from their pages.
 Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is the page to read first.
 
 - [Backup and restore](#backup-and-restore): 50
 - [Blame](#blame): 30
-- [Changes of the fleet](#changes-of-the-fleet): 56
+- [Changes of the fleet](#changes-of-the-fleet): 57
 - [Clocks](#clocks): 19
 - [Custody and second copies](#custody-and-second-copies): 56
-- [Disks and job records](#disks-and-job-records): 49
-- [Hosts and input files](#hosts-and-input-files): 29
-- [Imaging](#imaging): 82
+- [Disks and job records](#disks-and-job-records): 50
+- [Hosts and input files](#hosts-and-input-files): 31
+- [Imaging](#imaging): 83
 - [Leaders and shards](#leaders-and-shards): 28
 - [Orders and the catalogue](#orders-and-the-catalogue): 76
-- [Planning and repair](#planning-and-repair): 83
+- [Planning and repair](#planning-and-repair): 84
 - [Products on the ground](#products-on-the-ground): 45
-- [Retries and the API](#retries-and-the-api): 44
+- [Retries and the API](#retries-and-the-api): 45
 - [Schedules and outages](#schedules-and-outages): 11
 - [Security](#security): 25
 - [The check and the tests](#the-check-and-the-tests): 35
-- [The console and reports](#the-console-and-reports): 21
-- [The object store and expiry](#the-object-store-and-expiry): 25
+- [The console and reports](#the-console-and-reports): 22
+- [The object store and expiry](#the-object-store-and-expiry): 26
 
 ## Backup and restore
 
@@ -120,6 +120,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A silent node retired with the only copy](a-silent-node-retired-with-the-only-copy.md) | Lost data |
 | [A disk that was full for seconds lost a change of the fleet for good](a-full-disk-lost-a-notice-for-good.md) | Other broken promise |
 | [A host of satellites took a new world while jobs were under way](a-satellites-host-took-a-new-world-while-busy.md) | Other broken promise |
+| [A node that a stop has retired can join again](a-node-that-a-stop-retired-joins-again.md) | Other broken promise |
 | [A satellite's first slew limit cost a capture](a-first-slew-limit-cost-a-capture.md) | Other broken promise |
 | [Every version's blocks were kept](every-versions-blocks-were-kept.md) | Other broken promise |
 | [Radios followed what their nodes had heard](radios-followed-what-their-nodes-had-heard.md) | Other broken promise |
@@ -282,6 +283,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Seconds of read errors stopped the fleet for good](read-errors-lost-the-records.md) | Lost data |
 | [Sites on old disks forgot jobs, and raised no alarm](old-disks-raised-no-alarm.md) | Lost data |
 | [The advice to put old folders back lost the newer products](advice-replaced-two-sites-at-once.md) | Lost data |
+| [A consent to a loss lapses if a site stalls](a-consent-lapses-in-a-stall.md) | Other broken promise |
 | [A salvage left its own files in the way](a-salvage-left-its-own-files-in-the-way.md) | Other broken promise |
 | [Five new sites once made no snapshot in two minutes](five-sites-once-made-no-snapshot.md) | Other broken promise |
 | [No site served while etcd's leader could send only small packets](etcd-leader-sent-only-small-packets.md) | Other broken promise |
@@ -321,8 +323,10 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Commands wrote over the user's files](files-written-over.md) | Lost data |
 | [New bundles dropped the object store](new-bundles-dropped-the-store.md) | Lost data |
 | [Tidying the cache deleted the user's folders](tidying-the-cache-deleted-the-users-folders.md) | Lost data |
+| [A fleet file may ask for pieces that no frame can carry](a-piece-may-be-larger-than-a-frame.md) | Other broken promise |
 | [A fleet that started again took ports that another had reserved](restarted-fleet-took-reserved-ports.md) | Other broken promise |
 | [A host was given an IPv6 address, and crashed at every start](an-ipv6-address-was-taken.md) | Other broken promise |
+| [A link is planned at a rate that no contact carries](a-link-may-be-faster-than-a-contact.md) | Other broken promise |
 | [A site whose sockets were deleted answered 503 for ever](a-site-lost-its-sockets.md) | Other broken promise |
 | [Every node carried 200,000 needless plugs](plugs-that-never-ended.md) | Other broken promise |
 | [Ordinary elements and contact plans were refused](ordinary-elements-and-plans-were-refused.md) | Other broken promise |
@@ -360,6 +364,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A scene that vanished failed jobs, in a run without faults](a-scene-that-vanished.md) | Other broken promise |
 | [A tile of mixed scenes loses the near infrared that was measured](a-mixed-tile-loses-its-near-infrared.md) | Other broken promise |
 | [An order over scenes with and without near infrared had no picture](a-mixed-order-had-no-picture.md) | Other broken promise |
+| [An outline just beside its tile is admitted, and its job fails](an-outline-beside-its-tile-is-admitted.md) | Other broken promise |
 | [Detections failed across the antimeridian](detections-across-the-antimeridian.md) | Other broken promise |
 | [Plug-ins that each kept to their limits could fail a job](plug-ins-within-their-limits-failed-a-job.md) | Other broken promise |
 | [STAPI called detections an image](detections-were-called-an-image.md) | Other broken promise |
@@ -593,6 +598,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [After a step of its clock, a shard took no submissions](a-step-looked-like-a-backlog.md) | Other broken promise |
 | [An announced outage made a reader late](an-announced-outage-made-a-reader-late.md) | Other broken promise |
 | [An early delivery left a booked pass unanswered](an-early-delivery-left-a-pass-unanswered.md) | Other broken promise |
+| [An expired job ran its attempts again](an-expired-job-ran-its-attempts-again.md) | Other broken promise |
 | [An idle cluster refused jobs for low batteries that were not low](slack-was-called-a-low-battery.md) | Other broken promise |
 | [An order was refused if its next daylight was over two days off](daylight-was-sought-for-two-days.md) | Other broken promise |
 | [Every report made the leader go over its whole job again](every-report-redid-the-job.md) | Other broken promise |
@@ -721,6 +727,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A host that an upgrade had missed made commands blame the URL](a-missed-host-made-commands-blame-the-url.md) | Wrong answer |
 | [A job in a batch started later than it had asked](a-batch-counted-from-each-turn.md) | Wrong answer |
 | [A job that was sent again started late](a-resent-job-started-late.md) | Wrong answer |
+| [A job that was turned away starts before its first try](a-job-starts-before-its-first-try.md) | Wrong answer |
 | [A repeat was called invalid once the fleet had changed](a-repeat-was-called-invalid.md) | Wrong answer |
 | [A request that offered HTTP/2 lost its body](offer-of-http-2-lost-the-body.md) | Wrong answer |
 | [A site that had been paused refused a resent job](a-paused-site-refused-a-resent-job.md) | Wrong answer |
@@ -828,6 +835,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [The job page misled](the-job-page-misled.md) | Other broken promise |
 | [The same unexplained incidents were logged hundreds of times](unexplained-incidents-repeated.md) | Other broken promise |
 | [A pause's reason could command a terminal, and two keys had no link](escape-codes-and-dots.md) | Security hole, crash or hang |
+| [A job that can no longer be captured is said to be on time](a-doomed-job-is-said-to-be-on-time.md) | Wrong answer |
 | [A study of an export lost jobs that the fleet had admitted](an-export-lost-jobs.md) | Wrong answer |
 | [A study of an export took its rate for up to 24 times too low](an-export-diluted-its-rate.md) | Wrong answer |
 | [An analyst's console was live while a control site was down](analysts-console-missed-a-down-site.md) | Wrong answer |
@@ -865,6 +873,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Failed reads and deletions raised no alert, and held up all the rest](the-stores-failures-had-no-owner.md) | Lost data |
 | [Nothing noticed that the object store had lost a product](lost-objects-went-unnoticed.md) | Lost data |
 | [A product expired before its delivery was logged](a-product-expired-before-its-delivery-was-logged.md) | Other broken promise |
+| [A restarted site took back a removed product](a-restarted-site-took-back-a-removed-product.md) | Other broken promise |
 | [An accent in a comment hid the object store's keys](an-accent-hid-the-stores-keys.md) | Other broken promise |
 | [Any 404 from the store counted as a deletion or a loss](any-404-meant-absent.md) | Other broken promise |
 | [Expiry was up to eight hours late](expiry-followed-the-archive.md) | Other broken promise |

@@ -100,3 +100,13 @@ def test_reports_are_held_against_one_index_of_the_plan_until_that_is_replaced()
     assert job.controller.credence is first
     job.controller.live = replace(job.controller.live, plan=recapture(2, 600))
     assert job.controller.credence.live is job.controller.live
+
+
+def test_an_output_is_searched_for_lone_pieces_once_however_many_holders_it_has_lost() -> None:
+    ground = Watcher()
+    ground.hears(RELAY, 0, 1)
+    ground.goes_down(CAMERA)
+    ground.goes_down(RELAY)
+    ground.tells()
+    ground.at(240 + BELIEVE_S)
+    assert calls(Losses, "_has_lone_piece", ground.tells) == 1

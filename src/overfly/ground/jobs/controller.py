@@ -7,6 +7,9 @@ one to delete data, waits until the records have confirmed that this site still 
 
 Telemetry is taken in at any time. If the controller is busy then, it evaluates the job again once it is free.
 A planner may take hours, so a request for a plan is withdrawn once two sites have the product.
+
+A shard that has fallen behind its stream is out of touch, and may review no job until it has caught up. So its jobs
+then take in their reports, and are seldom evaluated. Otherwise that work alone would keep it behind for good.
 """
 
 import math
@@ -52,6 +55,7 @@ from overfly.model.jobs.job import JobRecord
 from overfly.model.jobs.plan import Plan, PlanRequest
 from overfly.model.jobs.sources import SourcesChanged
 from overfly.model.messaging.messages import ON_TIME_S
+from overfly.model.timeouts import BEAT_WALL_S, STUCK_WALL_S
 
 
 class State(Enum):
@@ -171,6 +175,9 @@ class JobController:
         """Whether an event has come since the last evaluation began."""
         self._timer = 0
         """The serial number of the current timer. Timers with earlier numbers are ignored when they fire."""
+        self._evaluated_s = -math.inf
+        self._put_off_until: int | None = None
+        """The serial number of the last timer that was set for an evaluation which has been put off."""
         self._asked: act.RequestPlan | None = None
         self._queued_s = math.inf
         """Since when the job has waited for a planner, unless one has been told where its data is."""
@@ -215,7 +222,10 @@ class JobController:
         if isinstance(event, events.News):
             if self._take_in(event):
                 self._has_unreviewed_change = True
-                if events.News in expected:
+                if isinstance(event, events.Reported) and self._is_catching_up:
+                    if self._put_off_until != self._timer:
+                        self._put_off()
+                elif events.News in expected:
                     self._act_on(event, expected[events.News])
                 elif self.state is State.PLANNING:
                     self._free_surplus_if_held_up(self._queued_s)
@@ -225,11 +235,24 @@ class JobController:
                         self._actions.append(act.WithdrawRequest())
         elif isinstance(event, events.TimerFired) and event.serial != self._timer:
             pass
+        elif isinstance(event, events.TimerFired) and self._is_catching_up:
+            self._put_off()
         elif type(event) in expected:
             self._act_on(event, expected[type(event)])
         else:
             raise UnexpectedEvent(f"{self.record.key} got {type(event).__name__} while {self.state.name}")
         return self._take_actions()
+
+    @property
+    def _is_catching_up(self) -> bool:
+        state = self._fleet_state
+        is_waiting = self.state is State.FOLLOWING and state.term.is_open and not state.is_in_touch
+        return is_waiting and state.now_s < self._evaluated_s + state.wall(STUCK_WALL_S)
+
+    def _put_off(self) -> None:
+        state = self._fleet_state
+        self._timer = self._put_off_until = self._timer + 1
+        self._actions.append(act.SetTimer(state.now_s + state.wall(BEAT_WALL_S), self._timer))
 
     def survive(self, error: Exception, *, was_planning: bool = False) -> list[act.Action]:
         """Carry on after an exception in `handle`, or else in the work that was to end in a `Planned` event.
@@ -370,7 +393,7 @@ class JobController:
     def _evaluate(self) -> None:
         """Choose the job's next action: end it, collect its product, review its plan, or keep following the plan."""
         state, plan, errors = self._fleet_state, self.live.plan, self.telemetry.errors
-        self._has_unreviewed_change, self._timer = False, self._timer + 1
+        self._has_unreviewed_change, self._timer, self._evaluated_s = False, self._timer + 1, state.now_s
         if not state.term.is_open:
             return self._enter(State.RESIGNED)
         if is_on_ground := self.telemetry.holders.is_product_on_ground:

@@ -7,6 +7,7 @@ hold alone: see `satellite/copies.py`. That goes for a product as for any other 
 
 import math
 from collections.abc import Callable, Container, Iterator
+from functools import cache
 from itertools import product
 
 from overfly.ground.estimation.fleet_state import FleetState
@@ -93,6 +94,7 @@ class Losses:
     def _losses(self, down: dict[str, float]) -> dict[Output, dict[str, float]]:
         """Return the holders that each output has lately lost, and by when."""
         holders, now_s, losses = self._holders, self._state.now_s, dict[Output, dict[str, float]]()
+        has_lone_piece = cache(self._has_lone_piece)
         for node in self._planned_s | holders.last_listed_s:
             if node in down or holders.may_have_emptied(node, self._first_s(node)):
                 begun_s = {output: s for output, s in self._planned_s.get(node, {}).items() if s <= now_s}
@@ -101,7 +103,7 @@ class Losses:
                         lost_s = self._noticed_s.setdefault((node, down[node]), now_s)
                     else:
                         lost_s = holders.emptied_s(node, output, since_s)
-                    if now_s < lost_s + BELIEVE_S or (lost_s > -math.inf and self._has_lone_piece(output)):
+                    if now_s < lost_s + BELIEVE_S or (lost_s > -math.inf and has_lone_piece(output)):
                         losses.setdefault(output, {})[node] = lost_s
         return losses
 

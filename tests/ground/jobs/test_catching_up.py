@@ -5,8 +5,8 @@ from overfly.ground.jobs.controller import JobController
 from overfly.model.messaging.messages import Holding
 from overfly.model.timeouts import BEAT_WALL_S, SILENT_WALL_S, STUCK_WALL_S
 from tests.ground.jobs.test_work import calls
-from tests.ground.jobs.transcript import Transcript
-from tests.ground.one_job import CAMERA, CAPTURE, RELAY
+from tests.ground.jobs.transcript import Transcript, recapture
+from tests.ground.one_job import CAMERA, CAPTURE, MERGER, RELAY
 
 
 class Behind(Transcript):
@@ -52,6 +52,28 @@ def test_reports_share_one_evaluation_which_sees_what_they_say() -> None:
     assert [words.split()[0] for words in said] == ["timer"]
     job.is_behind = False
     assert "loss to relay" in job.timer_fires()
+
+
+def queued_with_a_loss_put_off() -> Behind:
+    job = Behind().start()
+    job.at(230)
+    job.hears(CAMERA, holds=(Holding(CAPTURE, (0, 1)),))
+    assert "plan plan_broken" in job.loses(MERGER)
+    job.is_behind = True
+    job.at(245)
+    assert [words.split()[0] for words in job.hears(CAMERA, holds=(Holding(CAPTURE, (0,)),))] == ["timer"]
+    job.is_behind = False
+    return job
+
+
+def test_so_do_those_of_a_job_that_waits_for_a_plan() -> None:
+    assert "loss to relay" in queued_with_a_loss_put_off().timer_fires()
+
+
+def test_its_timer_lapses_once_the_plan_has_come() -> None:
+    job = queued_with_a_loss_put_off()
+    assert "save revision 2" in job.planned(recapture(2, 600))
+    assert job.timer_fires() == []
 
 
 def test_word_of_a_lost_holder_is_not_put_off() -> None:

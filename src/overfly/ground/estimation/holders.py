@@ -152,8 +152,10 @@ class Holders:
 
     def working(self) -> dict[str, float]:
         """Return the nodes whose latest telemetry still counts, each with the time of that."""
+        return self._counting(self._words.items())
+
+    def _counting(self, words: Iterable[tuple[str, _Word]]) -> dict[str, float]:
         down, boot_s = self.down(), self._state.detector.boot_s
-        words = self._words.items()
         return {node: word.at_s for node, word in words if node not in down and word.boot_s >= boot_s(node)}
 
     def down(self) -> dict[str, float]:
@@ -171,8 +173,9 @@ class Holders:
         With `as_input`, `GROUND` is left out, since it runs no step and nothing goes back to orbit.
         """
         holders: dict[int, dict[str, float]] = {}
-        for node, at_s in self.working().items():
-            for piece in self._words[node].held.get(output, ()):
+        words = [(node, word) for node, word in self._words.items() if output in word.held]
+        for node, at_s in self._counting(words).items():
+            for piece in self._words[node].held[output]:
                 holders.setdefault(piece, {})[node] = at_s
         for piece in () if as_input else self.on_ground().get(output, ()):
             holders.setdefault(piece, {})[GROUND] = self._state.now_s

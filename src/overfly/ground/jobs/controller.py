@@ -104,6 +104,7 @@ TRANSITIONS: dict[State, dict[object, set[State]]] = {
 """For each state, the events that the controller acts on, and the states in which each can leave it.
 
 News is noted in every state, even where the table does not act on it, and a timer that has been replaced is ignored.
+While a job is planned, its only timer is that of a report which has been put off.
 Any other event that the table lacks is a bug in the caller, and raises `UnexpectedEvent`.
 """
 
@@ -228,15 +229,17 @@ class JobController:
                 elif events.News in expected:
                     self._act_on(event, expected[events.News])
                 elif self.state is State.PLANNING:
-                    self._free_surplus_if_held_up(self._queued_s)
-                    if isinstance(event, events.NodeChanged | events.Reported) and self._has_long_queued:
-                        self._tell_of_losses()
+                    self._keep_copies_while_queued(
+                        may_have_lost=isinstance(event, events.NodeChanged | events.Reported)
+                    )
                     if self._asked and self._may_deliver and self._collection.delivery():
                         self._actions.append(act.WithdrawRequest())
         elif isinstance(event, events.TimerFired) and event.serial != self._timer:
             pass
         elif isinstance(event, events.TimerFired) and self._is_catching_up:
             self._put_off()
+        elif isinstance(event, events.TimerFired) and self.state is State.PLANNING:
+            self._keep_copies_while_queued(may_have_lost=True)
         elif type(event) in expected:
             self._act_on(event, expected[type(event)])
         else:
@@ -246,8 +249,9 @@ class JobController:
     @property
     def _is_catching_up(self) -> bool:
         state = self._fleet_state
-        is_waiting = self.state is State.FOLLOWING and state.term.is_open and not state.is_in_touch
-        return is_waiting and state.now_s < self._evaluated_s + state.wall(STUCK_WALL_S)
+        if self.state not in (State.FOLLOWING, State.PLANNING) or state.is_in_touch:
+            return False
+        return state.term.is_open and state.now_s < self._evaluated_s + state.wall(STUCK_WALL_S)
 
     def _put_off(self) -> None:
         state = self._fleet_state
@@ -295,6 +299,7 @@ class JobController:
             case events.Started():
                 self._start(is_inherited=event.is_inherited)
             case events.Planned():
+                self._timer += 1
                 self._planned(event)
             case events.Moved():
                 self._timer += 1
@@ -538,9 +543,12 @@ class JobController:
         else:
             self._wait()
 
-    @property
-    def _has_long_queued(self) -> bool:
-        return self._fleet_state.now_s > self._queued_s + ON_TIME_S
+    def _keep_copies_while_queued(self, *, may_have_lost: bool) -> None:
+        self._free_surplus_if_held_up(self._queued_s)
+        if may_have_lost:
+            self._evaluated_s, self._timer = self._fleet_state.now_s, self._timer + 1
+            if self._evaluated_s > self._queued_s + ON_TIME_S:
+                self._tell_of_losses()
 
     def _tell_of_losses(self) -> None:
         for node, word in self._losses.notices(self.live.plan, self._copies.unneeded).items():

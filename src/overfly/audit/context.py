@@ -131,13 +131,18 @@ class Audit:
         return self._products_mb[key, most]
 
     def wanted_until_s(self, log: JobLog) -> float:
-        """Return the latest deadline of a job, of those that read its product, and so on."""
-        found, left = {log.key: log.due_s}, [log.key]
+        """Return the latest deadline of a job, of those that read its product, and so on.
+
+        A reader wants nothing once it has ended, and passes on no other's need.
+        """
+        wanted_s, counts_until_s, left = log.due_s, {log.key: math.inf}, [log.key]
         while left:
-            readers = [it for it in self._readers[left.pop()] if it.key not in found]
-            found |= {it.key: it.due_s for it in readers}
-            left += (it.key for it in readers)
-        return max(found.values())
+            for reader in self._readers[key := left.pop()]:
+                until_s = min(counts_until_s[key], reader.ended_s)
+                if until_s > counts_until_s.get(reader.key, -math.inf):
+                    wanted_s, counts_until_s[reader.key] = max(wanted_s, min(reader.due_s, until_s)), until_s
+                    left.append(reader.key)
+        return wanted_s
 
     @cached_property
     def _readers(self) -> defaultdict[str, list[JobLog]]:

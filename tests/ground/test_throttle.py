@@ -162,3 +162,15 @@ def test_a_repair_that_gets_no_turn_is_sent_back_so_that_its_job_is_looked_after
     assert answers == [True] * LEAST_BURST + [False] * 16
     fleet.play(LONGEST_WAIT_S, slow_share=1)
     assert answers[20:] == [True] + [False] * 15
+
+
+def test_new_urgent_jobs_take_no_turn_that_a_repair_needs() -> None:
+    fleet, repaired, admitted = overloaded(), [], 0
+    for due_s in range(9000, 9020):
+        fleet.needs_repair(due_s)
+    repaired += fleet.served
+    for _ in range(1200 // LOOK_S):
+        repaired += fleet.play(LOOK_S)
+        admitted += sum(fleet.throttle.take_for_new_job(0, is_urgent=True) for _ in range(10))
+        assert not admitted or len(repaired) == 20
+    assert admitted

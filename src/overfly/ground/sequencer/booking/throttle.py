@@ -84,16 +84,19 @@ class Throttle:
     def take_for_new_job(self, since_s: float, *, is_urgent: bool) -> bool:
         """Take a turn for a job that was first tried at `since_s`, if there is one that no repair needs.
 
-        An urgent job may borrow one of the next few. One that is not among the first in line gets only a turn that
-        would otherwise lapse.
+        An urgent job is first in line, and may borrow one of the next few if no repair is waiting. A job that is not
+        among the first gets only a turn that would otherwise lapse.
         """
         if self.is_limiting:
             now_s, (first_s, asked_s) = self._host.now(), self._oldest_s
             if since_s <= first_s or now_s > asked_s + self._state.wall(CALL_WALL_S):
                 first_s, self._oldest_s = since_s, (since_s, now_s)
-            is_senior = now_s - since_s >= SENIOR_SHARE * (now_s - first_s)
-            needed = (1 if is_senior else self._burst - 1) + len(self._waiting) + len(self._sent_back_s)
-            if self._state.is_too_slow or self._turns < (1 - self._burst if is_urgent else needed):
+            is_first = is_urgent or now_s - since_s >= SENIOR_SHARE * (now_s - first_s)
+            repairs = len(self._waiting) + len(self._sent_back_s)
+            borrowed = self._burst if is_urgent and not repairs else 0
+            if self._state.is_too_slow or self._turns + borrowed < repairs + (
+                1 if is_first else self._burst - 1
+            ):
                 self._short_s = now_s
                 return False
         self._turns -= 1

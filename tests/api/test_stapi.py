@@ -451,6 +451,11 @@ def test_an_orders_captures_may_be_taken_only_within_its_dates(site: Site) -> No
     assert 24 * 3600 <= from_s < until_s == 72 * 3600
 
 
+@pytest.mark.parametrize("end", ["9999-12-31T23:59:59.999999Z", "9999-12-31T23:59:59-05:00"])
+def test_an_order_may_end_at_the_last_date_there_is(site: Site, end: str) -> None:
+    assert uvloop.run(site.order("k", 0, 0, datetime=f"{site.fleet.epoch.isoformat()}/{end}")) == 201
+
+
 def test_an_order_that_was_admitted_without_a_window_is_still_a_repeat(
     site: Site, monkeypatch: pytest.MonkeyPatch
 ) -> None:

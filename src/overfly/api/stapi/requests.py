@@ -128,7 +128,8 @@ def timed(job: Job, service: JobService, start_s: float, until_s: float) -> dict
 
     Its captures get those as their window, since a repair may otherwise go past the deadline.
     """
-    opens, closes = (service.fleet.epoch + timedelta(seconds=time_s) for time_s in (start_s, until_s))
+    closes_s = min(until_s, seconds_of(service, datetime.fromisoformat(_LATEST)))
+    opens, closes = (service.fleet.epoch + timedelta(seconds=time_s) for time_s in (start_s, closes_s))
     job = job.with_window((opens, closes))
     now_s = service.now()
     not_before_s = max(start_s - now_s, 0)

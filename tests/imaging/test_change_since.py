@@ -97,9 +97,11 @@ def test_a_field_has_the_time_of_its_tile_and_on_a_border_both() -> None:
         (10, []),
         (10, [3 * DAY_S, 10]),
     ]
-    before_format_11 = job_over(areas[-1], "change", terms.since_time(10))
-    assert has_fingerprint(jobs[-1], fingerprint(before_format_11))
-    assert not has_fingerprint(before_format_11, fingerprint(jobs[-1]))
+    without_boxes = job_over(areas[-1], "change", terms.since_time(10))
+    of_release_0_4_0 = "de41f5c2ee7d62926786ca35e7e0662a"
+    assert has_fingerprint(jobs[-1], of_release_0_4_0) and has_fingerprint(without_boxes, of_release_0_4_0)
+    assert not has_fingerprint(jobs[-1], fingerprint(without_boxes))
+    assert not has_fingerprint(without_boxes, fingerprint(jobs[-1]))
 
 
 @pytest.mark.parametrize("span_s", [490, DAY_S, DAY_S + 1])

@@ -321,13 +321,16 @@ def fingerprint(job: Job) -> str:
 def has_fingerprint(job: Job, stored: str) -> bool:
     """Return whether `job` is the one of which a record has this fingerprint.
 
-    Records last for ever, and in those of data format 7 each capture of a `change` has an empty list of earlier looks.
-    Before format 11 the same order had no `baseline_boxes`.
+    Records last for ever. Before data format 11 no capture had `baseline_boxes`, not even an empty list, and in format
+    7 each capture of a `change` has an empty list of earlier looks.
     """
     if _hashed(form := _form_to_hash(job)) == stored:
         return True
     captures = [step for step in form["steps"] if step["op"] == CAPTURE]
-    if [step for step in captures if step.pop("baseline_boxes", None)] and _hashed(form) == stored:
+    for step in captures:
+        if "baseline_s" in step:
+            del step["baseline_boxes"]
+    if _hashed(form) == stored:
         return True
     for step in captures:
         step["earlier"] = {"looks": []} | ({"first_s": step["baseline_s"]} if "baseline_s" in step else {})
@@ -339,7 +342,10 @@ def _form_to_hash(job: Job) -> dict[str, Any]:
     steps = tuple(sorted(job.steps, key=lambda step: step.id))
     if not job.product_steps:
         steps = tuple(msgspec.structs.replace(it, pixel_m=None) if it.pixel_m else it for it in steps)
-    form = job_to_json(msgspec.structs.replace(job, steps=steps, preview=False))
+    form: dict[str, Any] = job_to_json(msgspec.structs.replace(job, steps=steps, preview=False))
+    for step in form["steps"]:
+        if "baseline_s" in step:
+            step.setdefault("baseline_boxes", [])
     if job.dates_s:
         form |= {"not_before_s": None, "deadline_s": None, "dates_s": list(map(float, job.dates_s))}
     return form

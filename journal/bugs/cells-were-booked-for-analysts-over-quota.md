@@ -8,7 +8,7 @@
 
 **Cause.** The cells were admitted with the fleet's rights before anything looked at the owner's quota.
 
-**Fix.** The pool first makes a dry run in the owner's name, and an analyst's parts that may share take turns. The pool's own cancellations and deletions have no entry in the trail. See [the decision](../asking-before-booking.md).
+**Fix.** The pool first makes a dry run in the owner's name, and an analyst's parts that may share take turns. The pool's discards [still share the trail's topics](cells-left-the-audit-trail.md) with people's. See [the decision](../asking-before-booking.md).
 
 **Tests.** `test_no_cell_is_booked_for_an_analyst_over_quota`, `test_parts_that_are_tried_together_book_no_cells_for_the_same_room_in_a_quota` and `test_the_pool_discards_its_cells_without_an_entry_and_a_person_does_not`.
 

@@ -1,6 +1,6 @@
 # Every bug, by mechanism
 
-`scripts/bug_index.py` makes this list of 773 bugs from their pages.
+`scripts/bug_index.py` makes this list of 777 bugs from their pages.
 Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is the page to read first.
 
 - [Backup and restore](#backup-and-restore): 50
@@ -13,14 +13,14 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 - [Imaging](#imaging): 83
 - [Leaders and shards](#leaders-and-shards): 28
 - [Orders and the catalogue](#orders-and-the-catalogue): 76
-- [Planning and repair](#planning-and-repair): 84
+- [Planning and repair](#planning-and-repair): 85
 - [Products on the ground](#products-on-the-ground): 45
-- [Retries and the API](#retries-and-the-api): 45
+- [Retries and the API](#retries-and-the-api): 47
 - [Schedules and outages](#schedules-and-outages): 11
 - [Security](#security): 25
 - [The check and the tests](#the-check-and-the-tests): 35
 - [The console and reports](#the-console-and-reports): 22
-- [The object store and expiry](#the-object-store-and-expiry): 26
+- [The object store and expiry](#the-object-store-and-expiry): 27
 
 ## Backup and restore
 
@@ -606,6 +606,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Jobs that were booked just after a host was replaced were hours late](lost-gauge-outran-the-slack.md) | Other broken promise |
 | [Lagging satellites used up a job's tries](lagging-satellites-used-up-a-jobs-tries.md) | Other broken promise |
 | [Link time was taken and not used](link-time-was-taken-and-not-used.md) | Other broken promise |
+| [New urgent jobs took every turn that the repairs were waiting for](urgent-jobs-took-the-repairs-turns.md) | Other broken promise |
 | [One repair after another booked a processor that was behind](repairs-booked-a-busy-processor.md) | Other broken promise |
 | [One site's repair stopped all admission](a-repair-stopped-admission.md) | Other broken promise |
 | [Only one end heard in time of a cancelled crosslink](one-end-heard-of-a-cancelled-crosslink.md) | Other broken promise |
@@ -706,6 +707,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [One analyst's dry runs stopped all others](one-analysts-dry-runs-stopped-all-others.md) | Other broken promise |
 | [One huge job ended the submission of all later ones](one-huge-job-ended-a-submission.md) | Other broken promise |
 | [Paced batches, and batches that accept offers, gave up jobs that would have fitted](batches-gave-jobs-up.md) | Other broken promise |
+| [STAPI answered 500 for the last date there is](stapi-failed-at-the-last-date.md) | Other broken promise |
 | [Some 503 had no `Retry-After`](some-503-had-no-retry-after.md) | Other broken promise |
 | [The client misread answers](the-client-misread-answers.md) | Other broken promise |
 | [The pool of a run forgot an order's first try](the-pool-forgot-a-first-try.md) | Other broken promise |
@@ -728,6 +730,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A job in a batch started later than it had asked](a-batch-counted-from-each-turn.md) | Wrong answer |
 | [A job that was sent again started late](a-resent-job-started-late.md) | Wrong answer |
 | [A job that was turned away starts before its first try](a-job-starts-before-its-first-try.md) | Wrong answer |
+| [A job with other baselines passed for a repeat](other-baseline-boxes-passed-for-a-repeat.md) | Wrong answer |
 | [A repeat was called invalid once the fleet had changed](a-repeat-was-called-invalid.md) | Wrong answer |
 | [A request that offered HTTP/2 lost its body](offer-of-http-2-lost-the-body.md) | Wrong answer |
 | [A site that had been paused refused a resent job](a-paused-site-refused-a-resent-job.md) | Wrong answer |
@@ -878,6 +881,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Any 404 from the store counted as a deletion or a loss](any-404-meant-absent.md) | Other broken promise |
 | [Expiry was up to eight hours late](expiry-followed-the-archive.md) | Other broken promise |
 | [One site without the records stopped expiry and archiving](one-site-without-records-stopped-expiry.md) | Other broken promise |
+| [The pool's deletions had no entry, and so no site noticed them](cells-left-the-audit-trail.md) | Other broken promise |
 | [`--since` failed for a removed product](since-failed-for-a-removed-product.md) | Other broken promise |
 | [A damaged copy kept a site unready although the store had the product](a-damaged-copy-beside-the-store.md) | Security hole, crash or hang |
 | [A reader that the object store held up failed for an unknown cause](a-reader-did-not-name-the-store.md) | Wrong answer |

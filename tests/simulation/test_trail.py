@@ -9,6 +9,7 @@ from overfly.model.calls import audit_log as trail
 from overfly.model.calls.audit_log import TrailEntry, TrailQuery
 from overfly.model.calls.principal import POOL, Principal
 from overfly.model.operations.outage import PlannedOutage
+from overfly.model.ports import PRODUCTS
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_outages import answer, service
 
@@ -74,17 +75,18 @@ def test_the_trail_goes_on_under_a_new_leader_and_a_flood_pushes_out_only_its_ow
         assert entries(stage, query) == found
 
 
-def test_the_pool_discards_its_cells_without_an_entry_and_a_person_does_not(tmp_path: Path) -> None:
-    keys = {"cell": POOL, "other-cell": BO}
+def test_a_cell_that_the_pool_deletes_has_its_entry_and_leaves_the_disks(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain())
     stage.until("booked")
     jobs = stage.world.machines[stage.leader()].core.service
-    for key, who in keys.items():
-        for job in (chain(key), chain(f"later-{key}", not_before_s=20_000)):
-            assert answer(stage, jobs.submit(job, who)).code == 201
+    assert answer(stage, jobs.submit(chain("cell"), POOL)).code == 201
     stage.run(3600)
-    for key, who in keys.items():
-        assert answer(stage, jobs.cancel(f"later-{key}", who)).code == 200
-        assert answer(stage, jobs.delete_product(key, who)).code == 200
-    found = {(entry.by, entry.action) for entry in entries(stage, TrailQuery())}
-    assert found == {("bo", "job_cancelled"), ("bo", "product_deleted")}
+
+    def holders() -> list[str]:
+        return [name for name, it in stage.world.machines.items() if it.disk.label(PRODUCTS, "cell")]
+
+    assert holders()
+    assert answer(stage, jobs.delete_product("cell", POOL)).code == 200
+    stage.run(1800)
+    assert holders() == []
+    assert [(it.by, it.action) for it in entries(stage, TrailQuery())] == [(POOL.name, "product_deleted")]

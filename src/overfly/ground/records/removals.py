@@ -38,7 +38,7 @@ from overfly.ground.records.schema import (
     read_all,
     revision_of,
 )
-from overfly.model.calls.audit_log import AnyEntry, count_key, is_on_record
+from overfly.model.calls.audit_log import AnyEntry, count_key
 from overfly.model.calls.preconditions import Precondition, require, version_of
 from overfly.model.errors import Unavailable
 from overfly.model.events.jobs import Expired, ProductDeleted, RemovalAsked
@@ -100,8 +100,7 @@ class Removals:
         records = [record for record in records if record.job_id not in needed]
         if not records:
             return True
-        asked = ((batch[it.job_id][0], it.key) for it in records)
-        acts = [AnyEntry(host.now(), by, "product_deleted", key) for by, key in asked if is_on_record(by)]
+        acts = [AnyEntry(host.now(), batch[it.job_id][0], "product_deleted", it.key) for it in records]
         put = {TOMBSTONE + it.key: encode(replace(it, removed=DELETED)) for it in records}
         host.log(RemovalAsked(jobs=[record.key for record in records]))
         read = {HEAD: head, DELETIONS: count} | dict.fromkeys(NEEDED + it.key for it in records)

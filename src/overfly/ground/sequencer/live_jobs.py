@@ -32,7 +32,7 @@ from overfly.ground.stream.admission import NewJob
 from overfly.ground.stream.changes import Blamed, Slipped
 from overfly.ground.stream.requests import Verdict
 from overfly.ground.uplink import Uplinks
-from overfly.model.calls.audit_log import Act, is_on_record
+from overfly.model.calls.audit_log import Act
 from overfly.model.errors import Unavailable
 from overfly.model.events.failures import InternalError
 from overfly.model.events.jobs import Admitted
@@ -241,7 +241,7 @@ class LiveJobs:
 
     async def _save_end(self, asked: said.SaveEnd) -> Verdict:
         record, act = asked.history.record, None
-        if record.status == "cancelled" and is_on_record(asked.cancelled_by):
+        if record.status == "cancelled":
             whose = f"the job of {record.owner}" if record.owner else ""
             act = Act(self._state.now_s, asked.cancelled_by, "job_cancelled", record.key, whose)
         owner = self._shards.of(record.key)

@@ -1,7 +1,7 @@
 """The audit trail: who changed what, and when.
 
 - An entry is written to the records in the same commit as the change that it tells of. So there is no change without
-  its entry, and no entry without its change. The exception is the fleet's own work on shared tiles.
+  its entry, and no entry without its change.
 - The trail has six topics. Each numbers its own entries and keeps the latest `KEPT`, because a new entry takes the key
   of the one that is `KEPT` older. So the records do not grow, and a flood of cancellations pushes out nothing else.
 - A topic has one writer at a time: the leader, or whoever wins a compare-and-swap.
@@ -16,7 +16,6 @@ from typing import Literal, get_args
 from msgspec import Struct
 
 from overfly.model import codec
-from overfly.model.calls.principal import POOL
 from overfly.model.codec import Extensible
 
 Topic = Literal["tokens", "cancellations", "operations", "backups", "deletions", "settings"]
@@ -70,13 +69,6 @@ KEPT = 10_000
 MAX_SUBJECT = 200
 """A subject is cut to this many characters, since a job's key may have any length."""
 MAX_PER_PAGE = 1000
-
-
-def is_on_record(by: str) -> bool:
-    """Return whether what this name does has an entry. The pool discards cells by the thousand, which would push out
-    the entries of people.
-    """
-    return by != POOL.signature
 
 
 class Act(Extensible, frozen=True):

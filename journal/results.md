@@ -50,13 +50,13 @@ The fixes raise the data format to 11 and the protocol to 5.
 | bug | state | commit | what the fix cost, or what is left |
 |---|---|---|---|
 | pool 1, record 1, lead 1 | fixed | `095c1ee0` | A source stays more often on a node that is to be away. One case is left: see "moved source" below. |
-| pool 2 | fixed | `095c1ee0`, `ac2150c9`, `73da9056` | A job that others read can outlive its four hours. |
+| pool 2 | fixed | `095c1ee0`, `ac2150c9`, `73da9056` | A job that others read can outlive its four hours, until theirs are over. That departs from the promise as 0.4.0 gave it. |
 | record 7, leads 2, 5, 8; lead 4 | fixed | `095c1ee0`; `9b3eb3a6` | Each repair sends two more small messages. |
-| pool 3, 4, 6, lead 6, K41 | fixed | `a1aeffbb` | A part that shares takes up to three dry runs, and cells wait 30 minutes in place of 45. The scripts of pool 4 and 6 had to be adapted. The day in daylight was not played to its end, so its cost is unknown. |
+| pool 3, 4, 6, lead 6, K41 | fixed, but **the pool's discards still push people's entries out of the audit trail** | `a1aeffbb` | A part that shares takes up to three dry runs, and cells wait 30 minutes in place of 45. The scripts of pool 4 and 6 had to be adapted, and by a second reading that of pool 4 no longer reaches the cause. Two tests of sharing got a longer hold. The day in daylight was not played to its end, so its cost is unknown. |
 | K14 | **open,** but for the hold | `a1aeffbb` | |
 | pool 9 | fixed | `273b7445` | A hopeless paced job may be refused only once the earlier ones have ended. |
 | pool 5, K23, record 8, 9, products 6 | **open** | | Not tried. |
-| K39, K40, K42, K45 to K49, K51 to K53, K55, machines 3, leads 3 and 9 to 14 | **open** | | Not tried. Three seeds of `test_seeds.py` now pass only because their runs have moved. |
+| K39, K40, K42, K45 to K49, K51 to K53, K55, machines 3, leads 3 and 9 to 14 | **open** | | Not tried. Leads 3, 9, 12 and 13 are confirmed by tests. Lead 10 did no harm when it was played, and 11 and 14 were not shown. Three seeds of `test_seeds.py` now pass only because their runs have moved. |
 
 ## Products, searches and figures
 
@@ -94,6 +94,11 @@ The fixes raise the data format to 11 and the protocol to 5.
 | ops, the operator's tools | `08fb9c93` | 5 | 1 to 4 are fixed, in `b5b9ff73`, `63a00a5b` and `f982f9d5`. 5, a retired node that joins again, is **open.** |
 | pixels2, the fixes of products | `7491c7ea` | 8 | All are fixed, in `47b450ad`, `b781a140` and `ac05d213`. **Three cases of mixed scenes are open.** Those fixes have had no independent test. |
 | store2, the fixes of stores and backups | `9b3eb3a6` | 6 | All are fixed in `9c7f76ff`. Three were new with the fixes, and two of those lost data. That commit has had no independent test. |
+| readers2, the fixes for readers, the pool and clients | `f982f9d5` | 7 | READERS2 |
+| copies2, the fixes for copies and overload | `f982f9d5` | 2 | COPIES2 |
+
+The fault check was run three times at `f982f9d5`, and **none of the runs held.** Seed 7741, with shared tiles, broke `trail` and `backup`, whose cause is [undone](bugs/cells-left-the-audit-trail.md), and `capture-terms` for record 9.
+Seed 77031 broke `capture-terms`, probably because its client overstated its wait. Seed 77032 broke `two-copies` for a product that the second site had logged as `kept`, which that rule does not read. None was run again.
 
 The swarm found two more, which are fixed: a restarted site took back a removed product (`9919d634`), and the fixes for sources let a node run an expired job's attempts again (`17357f44`).
 

@@ -1,0 +1,45 @@
+"""A counter-offer comes from a late plan or a sketch, and no plan is made with the deadline that is offered."""
+
+import random
+
+from msgspec.structs import replace
+
+from overfly.contacts.plan import ContactPlan
+from overfly.model.fleets.fleet_file import load_fleet
+from overfly.model.jobs.job import Job
+from overfly.model.jobs.plan import Plan
+from overfly.model.jobs.refusals import Refusal
+from overfly.orders.areas import Tile
+from overfly.orders.recipes import Terms, job_over
+from tests.fleets import EXAMPLES
+from tests.known_issues.marks import known_issue_with_control, promised
+from tests.planning.bench import Bench
+from tests.planning.test_offers import request_for
+
+PLACES = (38, 23), (48, 11), (5, 120), (-30, -60), (35, 140), (60, -100)
+
+
+def hasty_job(key: str, draw: random.Random) -> Job:
+    (lat, lon), count = draw.choice(PLACES), draw.choice([1, 2, 4, 9])
+    tile_mb, sun_deg = draw.choice([3000, 4000, 8000]), draw.choice([None, 10])
+    tiles = [Tile(lat + 0.18 * (number // 3), lon + 0.2 * (number % 3)) for number in range(count)]
+    terms = Terms(key=key, min_sun_elevation_deg=sun_deg, tile_mb=tile_mb, deadline_s=900)
+    return job_over(tiles, "mosaic", terms)
+
+
+@known_issue_with_control("on a busy fleet, a job is refused with the deadline that it was just offered")
+def test_an_offer_that_is_taken_at_once_is_admitted(is_triggered: bool) -> None:
+    """The fleet becomes busy with the jobs that are admitted. In the control, it stays idle."""
+    fleet = load_fleet(EXAMPLES / "tutorial.toml")
+    planner, draw, offers = Bench(fleet, ContactPlan(fleet)).planner, random.Random(2), 0
+    for number in range(120 if is_triggered else 20):
+        job = hasty_job(f"j{number}", draw)
+        if isinstance(answer := planner.plan(request_for(job)), Refusal):
+            if (offer_s := planner.with_offer(request_for(job), answer).earliest_deadline_s) is None:
+                continue
+            answer, offers = planner.plan(request_for(replace(job, deadline_s=offer_s))), offers + 1
+            with promised():
+                assert isinstance(answer, Plan), f"{job.key} was offered {offer_s} s, and got {answer}"
+        if is_triggered:
+            planner.ledger.apply([answer.reservations])
+    assert offers >= 5

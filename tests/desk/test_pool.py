@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import AsyncIterator
+from datetime import UTC, datetime, timedelta
 
 import pytest
 from msgspec.structs import replace
@@ -225,3 +226,30 @@ async def test_a_part_whose_cell_has_failed_gets_its_own_captures_while_it_has_t
     assert (order.status, bool(job.product_steps)) == (status, left_s < 0)
     assert left_s < 0 or world.latest[job.key].job.start_s + job.deadline_s == pytest.approx(due_s, abs=600)
     assert world.discarded == {*world.merging[0].source_keys}
+
+
+EPOCH = datetime(2030, 1, 1, tzinfo=UTC)
+WINDOW = EPOCH + timedelta(days=3), EPOCH + timedelta(days=4)
+OPENS_S, DEADLINE_S = 3 * 86_400, 21_600
+
+
+def later_order_without_its_cell() -> Order:
+    terms = Terms(window=WINDOW, deadline_s=DEADLINE_S)
+    order = progress.new_order("later", "bob", "mosaic", terms, "", CUTS, EPOCH)
+    record = JobRecord(order.parts[0].job, "failed", "", "routine", OPENS_S, OPENS_S + DEADLINE_S, 0)
+    record = replace(record, owner="bob", reason="its input 'cell-1' was cancelled")
+    return progress.with_jobs(order, [record], EPOCH, EPOCH)
+
+
+@pytest.mark.parametrize("now_s", [600, OPENS_S - 1, OPENS_S + 3600])
+def test_a_part_whose_cell_has_failed_keeps_its_start_with_its_deadline(now_s: int) -> None:
+    order = later_order_without_its_cell()
+    terms = progress.terms_of(order, order.parts[0], EPOCH + timedelta(seconds=now_s))
+    start_s = now_s + terms.not_before_s
+    assert (terms.start, terms.own_captures) == ("now", True)
+    assert (start_s, start_s + terms.deadline_s) == (max(now_s, OPENS_S), OPENS_S + DEADLINE_S)
+
+
+def test_the_pieces_of_a_part_whose_cell_has_failed_keep_its_deadline() -> None:
+    order, _ = progress.with_smaller_parts(later_order_without_its_cell(), CUTS, {0: CUTS * 3})
+    assert [part.due for part in order.parts] == [WINDOW[0] + timedelta(seconds=DEADLINE_S)] * 3

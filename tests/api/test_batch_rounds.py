@@ -3,7 +3,7 @@
 import json
 from collections.abc import Callable, Iterator
 from types import SimpleNamespace
-from typing import Any
+from typing import Any, NoReturn
 
 import httpx
 import pytest
@@ -11,10 +11,14 @@ from msgspec.structs import replace
 
 from overfly.client import Client, batches
 from overfly.model.calls.batch import BatchAnswer
+from overfly.model.errors import Refused
 from overfly.model.jobs.job import ErrorBody, JobRecord
+from overfly.model.jobs.refusals import SPLIT_THE_JOB
 
 NO_ROOM = ErrorBody("no room", refused=True, may_pass=True)
 OVER_SHARE = replace(NO_ROOM, reason="over the share", limit="fair_share")
+OVER_QUOTA = replace(NO_ROOM, reason="over the quota", limit="jobs")
+NO_SOURCE = ErrorBody("submit its source first", refused=True)
 TOO_LATE = replace(NO_ROOM, reason="its deadline has passed while it waited")
 OFFER = replace(NO_ROOM, earliest_deadline_s=900)
 Decide = Callable[[dict[str, Any], float], ErrorBody | None]
@@ -123,3 +127,81 @@ def test_a_connection_that_breaks_after_a_long_wait_is_followed_by_another(fleet
 
     fleet.decide = decide
     assert fleet.errors(2) == [None, None]
+
+
+@pytest.mark.parametrize("refusal", [OVER_QUOTA, replace(OVER_QUOTA, limit="capture_gb")])
+def test_a_paced_job_waits_for_a_quota_that_another_file_takes_first(
+    fleet: Fleet, refusal: ErrorBody
+) -> None:
+    others = [f"from another file, {number}" for number in range(5)]
+
+    def decide(*_: object) -> ErrorBody | None:
+        if others and not any(fleet.jobs()):
+            fleet.admit(others.pop())
+        return refusal if any(fleet.jobs()) else None
+
+    fleet.decide = decide
+    assert fleet.errors(3, paced=True) == [None] * 3 and not others
+
+
+def test_a_paced_job_that_is_larger_than_the_quota_waits_for_no_later_job(fleet: Fleet) -> None:
+    too_large = replace(OVER_QUOTA, reason=f"over quota. {SPLIT_THE_JOB}", limit="capture_gb")
+
+    def decide(*_: object) -> ErrorBody:
+        fleet.admit(f"a later one at {fleet.now_s}")
+        return too_large
+
+    fleet.decide = decide
+    assert fleet.errors(2, paced=True) == [too_large] * 2
+
+
+def reader(key: str, source: str, **fields: object) -> dict[str, object]:
+    return {"key": key, "steps": [{"id": "input", "op": "product", "job": source}], **fields}
+
+
+def needs_sources(fleet: Fleet, otherwise: Decide) -> None:
+    def decide(job: dict[str, Any], waited_s: float) -> ErrorBody | None:
+        sources = {step["job"] for step in job.get("steps", ())}
+        return otherwise(job, waited_s) if sources <= {it.key for it in fleet.admitted} else NO_SOURCE
+
+    fleet.decide = decide
+
+
+@pytest.mark.parametrize("priority", ["routine", "urgent"])
+@pytest.mark.parametrize("refusal", [OVER_QUOTA, OVER_SHARE])
+def test_a_paced_reader_is_held_back_with_its_source(fleet: Fleet, refusal: ErrorBody, priority: str) -> None:
+    tries = list[str]()
+
+    def decide(job: dict[str, Any], _: float) -> ErrorBody | None:
+        tries.append(job["key"])
+        return refusal if any(fleet.jobs()) else None
+
+    fleet.admit("earlier")
+    needs_sources(fleet, decide)
+    jobs = [{"key": "a"}, reader("b", "a"), reader("c", "b", priority=priority)]
+    assert [(it.key, it.code) for it in fleet.submit_all(jobs, paced=True)] == [(key, 201) for key in "abc"]
+    assert tries.count("a") < 15, "the batch rests between its tries, though a reader is still untried"
+
+
+def test_a_paced_reader_is_refused_if_no_earlier_line_gives_it_a_source(fleet: Fleet) -> None:
+    needs_sources(fleet, lambda *_: NO_ROOM)
+    jobs = [{"key": "a"}, reader("b", "a"), reader("c", "d"), reader("d", "c"), reader("e", "e")]
+    errors = {it.key: it.error for it in fleet.submit_all(jobs, paced=True)}
+    assert errors == {"a": NO_ROOM, **dict.fromkeys("bcde", NO_SOURCE)}
+
+
+def test_a_paced_batch_sends_lines_that_are_no_jobs(fleet: Fleet) -> None:
+    jobs = [{"key": "a", "steps": 1}, {"key": "b", "steps": [1]}, {"key": "c", "steps": [{"job": []}]}]
+    assert [it.key for it in fleet.submit_all(jobs, paced=True)] == ["a", "b", "c"]
+
+
+def test_a_taken_key_whose_history_is_refused_does_not_end_its_batch(
+    fleet: Fleet, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def history(key: str) -> NoReturn:
+        raise Refused(f"the history of {key!r} was lost")
+
+    monkeypatch.setattr(fleet, "history", history)
+    taken = ErrorBody("another job has this key")
+    fleet.decide = lambda job, _: taken if job["key"] == "j0" else OFFER if job["deadline_s"] < 900 else None
+    assert fleet.errors(2, accept_offers=True) == [taken, None]

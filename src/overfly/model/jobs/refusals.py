@@ -16,6 +16,8 @@ from overfly.model.inputs.times import duration_text
 from overfly.model.jobs.job import Limit
 from overfly.model.jobs.job_format import MAX_NOT_BEFORE_S
 
+SPLIT_THE_JOB = "Split the job"
+"""The remedy in the reason of a job that alone has more data than its analyst's whole quota."""
 _MAX_NAMED = 6
 
 

@@ -11,6 +11,7 @@ from overfly.ground.sequencer.admission.usage import Usage, quota_mb
 from overfly.model.calls.principal import DEFAULT_QUOTA, Principal, Quota
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.jobs.job import Job, Limit
+from overfly.model.jobs.refusals import SPLIT_THE_JOB
 from overfly.model.ports import SiteHost
 from overfly.model.shares import Share
 from overfly.orbits.sky import Sky
@@ -97,7 +98,7 @@ def _check_quota(name: str, quota: Quota, more_gb: float, jobs: int, held_gb: fl
             f"Wait for one to end, cancel one, or ask an operator for `overfly token quota {name} --jobs N`",
         )
     if held_gb + more_gb > quota.capture_gb:
-        remedy = "Split the job" if more_gb > quota.capture_gb else "Wait for a job to end, cancel one"
+        remedy = SPLIT_THE_JOB if more_gb > quota.capture_gb else "Wait for a job to end, cancel one"
         raise OverLimit(
             "capture_gb",
             f"over quota: your token's jobs under way may have {quota.capture_gb:,} GB of data. They have "

@@ -1,6 +1,6 @@
 # A part for three days later failed with its cell
 
-**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+**Mechanism.** Orders and the catalogue. **Harm.** Other broken promise.
 
 **Found by.** Independent testing of the fixes for readers and clients (model-run).
 

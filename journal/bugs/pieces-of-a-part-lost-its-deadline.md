@@ -1,6 +1,6 @@
 # The pieces of a part whose cell had failed lost its deadline
 
-**Mechanism.** Planning and repair. **Harm.** Other broken promise.
+**Mechanism.** Orders and the catalogue. **Harm.** Other broken promise.
 
 **Found by.** Independent testing of the fixes for readers and clients (model-run), by reading the code.
 

@@ -5,6 +5,15 @@ An id such as *tools 1* names an independent test and its find, *K1* is a bug th
 "Fixed" means that a test fails without the fix and passes with it, and that the script which showed the bug, where there is one, now holds. [The index](bugs/README.md) has a page for each fix.
 The fixes raise the data format to 11 and the protocol to 5.
 
+They cost the main job nothing that could be measured. `08fb9c93` and `a94d9b9f` played 1.5 hours of a generated day's peak in turn, three times each, on 32 otherwise idle cores.
+The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --lead-in-hours 0.5`. No job was late or failed, and every check held. No whole day has been played on real processes on one machine since the fixes.
+
+| median, and range | `08fb9c93` | `a94d9b9f` |
+|---|---|---|
+| p95 in minutes | 94.6; 85.7 to 94.8 | 92.5; 89.1 to 93.8 |
+| processor seconds | 1,373; 1,306 to 1,379 | 1,248; 1,233 to 1,327 |
+| refused of 1,054 | 18; 14 to 18 | 17; 17 to 18 |
+
 ## Lost data and secrets
 
 | bug | state | commit | what the fix cost, or what is left |
@@ -94,7 +103,7 @@ The fixes raise the data format to 11 and the protocol to 5.
 | ops, the operator's tools | `08fb9c93` | 5 | 1 to 4 are fixed, in `b5b9ff73`, `63a00a5b` and `f982f9d5`. 5, a retired node that joins again, is **open.** |
 | pixels2, the fixes of products | `7491c7ea` | 8 | All are fixed, in `47b450ad`, `b781a140` and `ac05d213`. **Three cases of mixed scenes are open.** Those fixes have had no independent test. |
 | store2, the fixes of stores and backups | `9b3eb3a6` | 6 | All are fixed in `9c7f76ff`. Three were new with the fixes, and two of those lost data. That commit has had no independent test. |
-| readers2, the fixes for readers, the pool and clients | `f982f9d5` | 7 | READERS2 |
+| readers2, the fixes for readers, the pool and clients | `f982f9d5` | 7 | 2 and 3 were new with the fixes, and are fixed, as are 4 to 6 and two leads. Those fixes have had no independent test. 1 is the cost of pool 2 above, and 7 is clients 9. |
 | copies2, the fixes for copies and overload | `f982f9d5` | 2 | COPIES2 |
 
 The fault check was run three times at `f982f9d5`, and **none of the runs held.** Seed 7741, with shared tiles, broke `trail` and `backup`, whose cause is [undone](bugs/cells-left-the-audit-trail.md), and `capture-terms` for record 9.

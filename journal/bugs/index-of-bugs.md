@@ -1,6 +1,6 @@
 # Every bug, by mechanism
 
-`scripts/bug_index.py` makes this list of 777 bugs from their pages.
+`scripts/bug_index.py` makes this list of 783 bugs from their pages.
 Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is the page to read first.
 
 - [Backup and restore](#backup-and-restore): 50
@@ -11,11 +11,11 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 - [Disks and job records](#disks-and-job-records): 50
 - [Hosts and input files](#hosts-and-input-files): 31
 - [Imaging](#imaging): 83
-- [Leaders and shards](#leaders-and-shards): 28
-- [Orders and the catalogue](#orders-and-the-catalogue): 76
+- [Leaders and shards](#leaders-and-shards): 29
+- [Orders and the catalogue](#orders-and-the-catalogue): 78
 - [Planning and repair](#planning-and-repair): 85
 - [Products on the ground](#products-on-the-ground): 45
-- [Retries and the API](#retries-and-the-api): 47
+- [Retries and the API](#retries-and-the-api): 50
 - [Schedules and outages](#schedules-and-outages): 11
 - [Security](#security): 25
 - [The check and the tests](#the-check-and-the-tests): 35
@@ -458,6 +458,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A leader that was behind with its reports fell further behind](unread-reports.md) | Security hole, crash or hang |
 | [A ping to a slow shard lost the messages beside it](a-ping-lost-its-batch.md) | Security hole, crash or hang |
 | [A sequencer under load lost its term, and its successor stayed behind](a-starved-sequencer.md) | Security hole, crash or hang |
+| [A shard that fell behind stayed behind, and its jobs got no repair](a-shard-that-fell-behind-stayed-behind.md) | Security hole, crash or hang |
 | [A shard that stays behind](a-shard-that-stays-behind.md) | Security hole, crash or hang |
 | [A site kept the memory of every term that it had led](memory-of-ended-terms.md) | Security hole, crash or hang |
 | [A site that could send but not receive took the lead and kept it](deaf-site-leads.md) | Security hole, crash or hang |
@@ -484,6 +485,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A large order got 503 at each site in turn](large-order-was-cut-at-each-site.md) | Other broken promise |
 | [A large part kept out small ones](a-large-part-kept-out-small-ones.md) | Other broken promise |
 | [A monthly order skipped the short months](a-monthly-order-skipped-short-months.md) | Other broken promise |
+| [A part for three days later failed with its cell](a-later-part-failed-with-its-cell.md) | Other broken promise |
 | [A quota missed the captures of cells](a-quota-missed-the-captures-of-cells.md) | Other broken promise |
 | [A satellite that was down for minutes failed an order](a-satellite-that-was-down-failed-an-order.md) | Other broken promise |
 | [An order link that got 422](an-order-link-that-got-422.md) | Other broken promise |
@@ -494,6 +496,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [STAPI's 409 lacked its `limit`](stapi-limit-missing.md) | Other broken promise |
 | [Stored parts had become too large for the fleet](stored-parts-were-too-large-for-the-fleet.md) | Other broken promise |
 | [The fleet's load failed a part at once](the-load-failed-a-part-at-once.md) | Other broken promise |
+| [The pieces of a part whose cell had failed lost its deadline](pieces-of-a-part-lost-its-deadline.md) | Other broken promise |
 | [Webhook messages overtook each other](webhook-messages-overtook-each-other.md) | Other broken promise |
 | [A part's try outlived its token](a-parts-try-outlived-its-token.md) | Security hole, crash or hang |
 | [A polygon with a sliver gave a traceback](sliver-traceback.md) | Security hole, crash or hang |
@@ -698,6 +701,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 |---|---|
 | [A stalled download spoiled a product that another had verified](two-downloads-shared-a-file.md) | Lost data |
 | [A full disk spoilt a download for good](a-full-disk-spoilt-a-download-for-good.md) | Other broken promise |
+| [A paced job was refused because its source was held back](a-paced-reader-overtook-its-source.md) | Other broken promise |
 | [A proxy held back the stream of changes](nginx-held-back-the-changes.md) | Other broken promise |
 | [A refusal to one client of a job restarted the time of another](a-second-client-restarted-the-time.md) | Other broken promise |
 | [After a read error, jobs failed or were late for want of another try](tries-that-were-not-made.md) | Other broken promise |
@@ -706,12 +710,14 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Links were plain HTTP behind a proxy that ends TLS](links-behind-a-tls-proxy.md) | Other broken promise |
 | [One analyst's dry runs stopped all others](one-analysts-dry-runs-stopped-all-others.md) | Other broken promise |
 | [One huge job ended the submission of all later ones](one-huge-job-ended-a-submission.md) | Other broken promise |
+| [One job's lost history ended a whole batch that accepted offers](a-lost-history-ended-a-batch.md) | Other broken promise |
 | [Paced batches, and batches that accept offers, gave up jobs that would have fitted](batches-gave-jobs-up.md) | Other broken promise |
 | [STAPI answered 500 for the last date there is](stapi-failed-at-the-last-date.md) | Other broken promise |
 | [Some 503 had no `Retry-After`](some-503-had-no-retry-after.md) | Other broken promise |
 | [The client misread answers](the-client-misread-answers.md) | Other broken promise |
 | [The pool of a run forgot an order's first try](the-pool-forgot-a-first-try.md) | Other broken promise |
 | [Too many signs of life](too-many-signs-of-life.md) | Other broken promise |
+| [Two paced files of one analyst gave jobs up for each other's quota](two-paced-files-gave-jobs-up.md) | Other broken promise |
 | [Unread streams of changes took gigabytes](unread-streams-took-gigabytes.md) | Other broken promise |
 | [A client that ignored `Retry-After` delayed everybody](turning-away-took-the-processor.md) | Security hole, crash or hang |
 | [A lack of files crashed a site](a-lack-of-files-crashed-a-site.md) | Security hole, crash or hang |

@@ -30,7 +30,7 @@ The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --le
 | tools 7; tools 9 | fixed | `07d61249`; `5e5f720a` | |
 | K2 | **open,** but halved | `e59ca31a` | One copy lasts 30 minutes in the test's fleet, where it lasted 62. Products are still copied one at a time. |
 | K3 | fixed | `2f2ae330` | Bytes that are slow to begin can be sent five times. |
-| K44 | fixed | `a73ff17f` | Where a disk cannot hold both, the admitted job wins, and the old product keeps one copy. |
+| K44 | fixed for the next six hours' jobs; **open for later ones** | `a73ff17f`, and [a second fix](bugs/jobs-for-next-week-stopped-the-repair-of-copies.md) | Where the disks cannot hold both, a job of the next six hours wins, and the old product keeps one copy. A later job gives way to the copy. |
 | custody 3; custody 4 | fixed | `fbb5cf71`; `16f45eb5` | On a nearly full disk, the files that were set aside go before their new copies have come. |
 | The four leads of custody | fixed | `4ead4e40`, `a489860c`, `623bc1d8` | A late piece and a waiting product are read once more. |
 | K5; K6; K15 | fixed | `051a8403`; `e063166c`; `51d788f1` | A report has one more field, and the removal of an etcd member takes three more entries. |
@@ -90,6 +90,7 @@ The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --le
 |---|---|---|---|
 | The upgrade under load, which failed now and then | fixed | `300f644a` | The record had no interval for a host's stop. |
 | K64, for a late capture | fixed | `8fb39dd3` | |
+| Tests that the store's bin has eased | **open** | `46eb11af` | By a second reading, three are still weaker than in 0.4.0. No real site is seen to empty its bin, the first reaction after an outage may take 900 s in place of 300, and only six seeds have a final deletion among their faults. |
 | The rest of K56 to K73, machines 4 | **open** | | |
 | K50, K76 | **open** | | They belong to the work on speed. |
 | K74, K75 | no bug | | |
@@ -102,9 +103,10 @@ The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --le
 | clients | `08fb9c93` | 9 | 1 to 8 are fixed, in `273b7445`, `8f1f96a2`, `2cc14d19`, `34a31284` and `6a6ab018`. 9 is **half open:** a job from a file, STAPI or the API can still take an order's key. |
 | ops, the operator's tools | `08fb9c93` | 5 | 1 to 4 are fixed, in `b5b9ff73`, `63a00a5b` and `f982f9d5`. 5, a retired node that joins again, is **open.** |
 | pixels2, the fixes of products | `7491c7ea` | 8 | All are fixed, in `47b450ad`, `b781a140` and `ac05d213`. **Three cases of mixed scenes are open.** Those fixes have had no independent test. |
-| store2, the fixes of stores and backups | `9b3eb3a6` | 6 | All are fixed in `9c7f76ff`. Three were new with the fixes, and two of those lost data. That commit has had no independent test. |
+| store2, the fixes of stores and backups | `9b3eb3a6` | 6 | All are fixed in `9c7f76ff`. Three were new with the fixes, and two of those lost data. |
 | readers2, the fixes for readers, the pool and clients | `f982f9d5` | 7 | 2 and 3 were new with the fixes, and are fixed, as are 4 to 6 and two leads. Those fixes have had no independent test. 1 is the cost of pool 2 above, and 7 is clients 9. |
-| copies2, the fixes for copies and overload | `f982f9d5` | 2 | COPIES2 |
+| copies2, the fixes for copies and overload | `f982f9d5` | 2 | Both were new with the fixes, and are fixed: jobs for next week stopped the repair of copies, and urgent jobs took the repairs' turns. Those fixes have had no independent test. |
+| store3, the second fixes of restores and stores | `4fdc2f1e` | 5 | 1, 2, 3 and 5 are fixed, and those fixes have had no independent test. 2 was new with `9c7f76ff`. 4, a spared product and the logs of 0.4.0 alone, is **open.** |
 
 The fault check was run three times at `f982f9d5`, and **none of the runs held.** Seed 7741, with shared tiles, broke `trail` and `backup`, whose cause is [undone](bugs/cells-left-the-audit-trail.md), and `capture-terms` for record 9.
 Seed 77031 broke `capture-terms`, probably because its client overstated its wait. Seed 77032 broke `two-copies` for a product that the second site had logged as `kept`, which that rule does not read. None was run again.

@@ -10,7 +10,7 @@ from overfly.backup.lost_folders import Leftovers, find_leftovers
 from overfly.backup.restore import restore_fleet
 from overfly.backup.take import take_backup
 from overfly.desk import progress
-from overfly.ground.records.schema import BACKED_UP
+from overfly.ground.records.schema import BACKED_UP, HEAD, Head
 from overfly.model import codec
 from overfly.model.calls.audit_log import Act, AnyEntry, records_of
 from overfly.model.calls.backup import TokenHash
@@ -101,3 +101,14 @@ def test_a_kept_token_is_the_one_that_the_latest_disk_has(tmp_path: Path) -> Non
     site(tmp_path / "revoked/site", also=later)
     with pytest.raises(InputError, match="has no token of 'ada'"):
         restore_fleet(backup, SMALL, tmp_path / "none", ["ada"], find_leftovers(disks=[tmp_path / "revoked"]))
+
+
+def test_a_token_stays_revoked_though_an_earlier_restore_has_kept_it(tmp_path: Path) -> None:
+    backup = take_backup(Api(), tmp_path / "backup")
+    successor = TokenHash("11" * 32, Principal("ada", "analyst"))
+    later = {BACKED_UP: codec.encode(backup.manifest.mission_s)}
+    site(tmp_path / "lost/first/site", also=later | initial_records([successor]))
+    revived = later | initial_records(backup.tokens()) | {HEAD: codec.encode(Head(era=1))}
+    site(tmp_path / "lost/second/site", also=revived)
+    restore_fleet(backup, SMALL, tmp_path / "data", ["ada"], find_leftovers(disks=[tmp_path / "lost"]))
+    assert hashes_in({it.key: it.value for it in restored_records(tmp_path / "data").entries}) == (successor,)

@@ -63,3 +63,12 @@ def test_a_store_that_does_not_say_stops_the_restore(tmp_path: Path, server: Pla
     with pytest.raises(InputError, match="Nothing was restored"):
         NewFleet(tmp_path, find_leftovers(disks=[tmp_path / "lost"]))
     assert not (tmp_path / "data").exists()
+
+
+def test_a_store_that_is_lost_for_good_can_be_given_up(tmp_path: Path, server: PlainServer) -> None:
+    server.not_found, disks = b"404 page not found", [tmp_path / "lost"]
+    with pytest.raises(InputError, match=f"--lost-store {server.settings.url}"):
+        NewFleet(tmp_path, find_leftovers(disks=disks, lost_stores=["http://127.0.0.1:2/another"]))
+    (again := tmp_path / "again").mkdir()
+    fleet = NewFleet(again, find_leftovers(disks=disks, lost_stores=[server.settings.url]))
+    assert fleet.jobs["later"].status == "failed"

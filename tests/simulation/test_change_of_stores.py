@@ -119,6 +119,20 @@ def test_an_old_store_that_lacks_its_objects_for_a_while_is_not_forgotten(tmp_pa
     assert answers(stage) == {product} and filled(stage) == [NEW.url]
 
 
+def test_nor_is_it_forgotten_when_the_sites_disks_are_replaced_meanwhile(tmp_path: Path) -> None:
+    product = until_moved(stage := staged(tmp_path))
+    objects, stage.world.bucket.objects = stage.world.bucket.objects, {}
+    restart_on(stage, NEW, *stage.world.fleet.sites)
+    for site in stage.world.fleet.sites:
+        stage.strike("dropout", site, for_s=100)
+        stage.run(2400)
+    stage.run(A_SWEEP_S)
+    assert stage.world.fleet.settings.product_store.url in filled(stage)
+    stage.world.bucket.objects = objects
+    stage.run(2 * A_SWEEP_S)
+    assert answers(stage) == {product} and filled(stage) == [NEW.url]
+
+
 def test_another_name_for_the_same_store_is_not_taken_for_a_rival(tmp_path: Path) -> None:
     product = until_moved(stage := staged(tmp_path))
     renamed = replace(stage.world.fleet.settings.product_store, endpoint=NEW.endpoint)

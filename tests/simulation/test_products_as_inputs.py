@@ -232,3 +232,16 @@ def test_a_reader_that_cannot_be_served_is_told_why(
     stage.until("booked", job="west")
     answer = stage.ask(stage.leader(), "submit", "joined", job)
     assert answer.code == code and words in answer.reason
+
+
+def test_a_product_leaves_the_spared_ones_only_by_expiring(tmp_path: Path) -> None:
+    """A job that is found again after a loss has a later end, and a restore may then go by the earlier one."""
+    stage = Reading(tmp_path)
+    stage.run(2 * ARCHIVED_S)
+    head = replace(head_of(stage.world.cluster.get(HEAD)), horizon=Horizon(1, spared=frozenset({"west"})))
+    stage.world.cluster.commit({}, {HEAD: codec.encode(head)}, ())
+    stage.run(1800)
+    assert head_of(stage.world.cluster.get(HEAD)).horizon.spared == {"west"}
+    stage.call(lambda core: core.expiry.change(ExpiryChange(products_days=1 / 48), FIRST_OPERATOR))
+    stage.run(3600)
+    assert stage.ask(stage.leader(), "product", "west").code == 410

@@ -82,5 +82,17 @@ def later_records(backup: Backup, newest_first: Iterable[RecordsCopy]) -> LaterR
     copies = [by_era[era] for era in sorted(by_era, reverse=True)]
     is_set_back = copies[0].era > manifest.era and copies[0].backed_up_s < manifest.mission_s
     sites = manifest.sites if manifest.sites and copies[0].era == manifest.era else _MOST_SITES
-    tokens = copies[0].tokens() if later else backup.tokens()
+    tokens = _latest_tokens(backup, copies) if later else backup.tokens()
     return LaterRecords(copies, 2 * len(witnesses) > sites, is_set_back, tokens)
+
+
+def _latest_tokens(backup: Backup, copies: list[RecordsCopy]) -> list[TokenHash]:
+    """A restore may have revived a token of the backup's that an earlier era had since revoked or replaced."""
+    tokens, saved = copies[0].tokens(), {token.sha256 for token in backup.tokens()}
+    for earlier in (copy.tokens() for copy in copies[1:] if copy.folder != backup.folder):
+        revoked = saved - {token.sha256 for token in earlier}
+        names = {token.holder.name for token in tokens if token.sha256 in revoked}
+        tokens = [it for it in tokens if it.sha256 not in revoked] + [
+            it for it in earlier if it.holder.name in names
+        ]
+    return tokens

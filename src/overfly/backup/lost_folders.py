@@ -27,6 +27,8 @@ class Leftovers(NamedTuple):
     """Whether jobs that ended after the backup are restored as those folders have them. Otherwise they fail."""
     vouched: tuple[Path, ...] = ()
     """The folders of which the operator says that all within them is of the backup's fleet."""
+    lost_stores: tuple[str, ...] = ()
+    """The URLs of the object stores of which the operator says that they are gone for good."""
 
     def homes_of_logs(self) -> dict[Path, Path]:
         """Return the --data folder of each log."""
@@ -35,7 +37,11 @@ class Leftovers(NamedTuple):
 
 
 def find_leftovers(
-    *, disks: Sequence[Path] = (), events: Sequence[Path] = (), same_fleet: Sequence[Path] = ()
+    *,
+    disks: Sequence[Path] = (),
+    events: Sequence[Path] = (),
+    same_fleet: Sequence[Path] = (),
+    lost_stores: Sequence[str] = (),
 ) -> Leftovers:
     """Return what is within these folders. Each of `disks` must have a node's folder, and each of `events` a log."""
     logs, nodes = set[Path](), set[Path]()
@@ -48,7 +54,7 @@ def find_leftovers(
         logs.update(found.logs)
         nodes.update(found.nodes)
     vouched = tuple(folder.resolve() for folder in same_fleet)
-    return Leftovers(tuple(sorted(logs)), tuple(sorted(nodes)), bool(disks), vouched)
+    return Leftovers(tuple(sorted(logs)), tuple(sorted(nodes)), bool(disks), vouched, tuple(lost_stores))
 
 
 def _data_folder(events: Path) -> Path:

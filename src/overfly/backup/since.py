@@ -71,7 +71,9 @@ class Since:
         self.later = later_records(backup, (it for it in disks.records if it.folder in kin))
         filled = (its for copy in self.later.copies for its in filled_stores(copy.records))
         stores = filter(None, (fleet.settings.product_store, *filled)) if left.restores_endings else ()
-        self._stores = {store.url: store for store in reversed(list(stores))}
+        self._stores = {
+            store.url: store for store in reversed(list(stores)) if store.url not in left.lost_stores
+        }
         """The object stores that may have a product, by URL. Of two tables for one store, the fleet file's counts."""
         records = [mention.record for mentions in self._news.values() for mention in mentions]
         self._products: dict[JobId, list[Delivery]] = {}

@@ -63,6 +63,7 @@ def _save_from(
     if isinstance(found := asyncio.run(wait()), Exception):
         raise InputError(
             f"the product of {key!r} may be only in the object store, and cannot be copied from there: {found}. "
-            f"Nothing was restored; restore again where the store answers and {settings.keys_file} has its keys"
+            f"Nothing was restored; restore again where the store answers and {settings.keys_file} has its keys. "
+            f"If that store is gone for good, give --lost-store {settings.url}"
         )
     return found

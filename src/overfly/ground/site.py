@@ -91,7 +91,7 @@ class SiteCore(StationCore):
                 stores,
                 self._tenancy,
                 self.registry,
-                lambda: self.scrubber.has_share,
+                lambda: self.scrubber.has_share and not self.scrubber.missing,
             )
         self.expiry = ExpiryService(self._removals)
         self.service = JobService(

@@ -40,6 +40,7 @@ class Uploader:
     _tenancy: Tenancy
     _registry: Registry
     _has_share: Callable[[], bool]
+    """Whether every product that belongs at this site is here or in a store, with none missing."""
     _troubles: dict[Callable[[], _Chores], str] = field(default_factory=dict)
     _look_s: float = -math.inf
     _all_started_s: float = math.inf

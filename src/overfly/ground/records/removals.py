@@ -171,12 +171,18 @@ class Removals:
     async def _to_spare(
         self, needed: frozenset[str], spared: frozenset[str], horizon: Horizon, due: Horizon
     ) -> frozenset[str]:
-        """Return the products that `horizon` has passed, and that are needed, or spared and not yet `due` to expire."""
+        """Return the needed products that `horizon` has passed, and the spared ones that are not yet `due` to expire.
+
+        A product leaves these only by expiring, even if its job has been found again with a later end.
+        """
         if not (keys := sorted(needed | spared)):
             return frozenset()
         records = (it for it in await self._registry.records(keys) if it and it.delivery and not it.removed)
-        passed = filter(horizon.has_passed, records)
-        return frozenset(it.key for it in passed if it.key in needed or not due.has_passed(it))
+        return frozenset(
+            it.key
+            for it in records
+            if (it.key in needed or not due.has_passed(it) if horizon.has_passed(it) else it.key in spared)
+        )
 
     async def _commit(self, read: Mapping[str, Entry | None], put: Mapping[str, bytes]) -> bool:
         expect = {key: revision_of(entry) for key, entry in read.items()}

@@ -311,7 +311,7 @@ def test_a_site_drops_the_orphans_of_a_salvage_only_once_it_lacks_no_product(
 
 
 def with_room_for_one_more_product(
-    folder: Path, disks: Disks, monkeypatch: pytest.MonkeyPatch
+    folder: Path, disks: Disks, monkeypatch: pytest.MonkeyPatch, not_before_s: int = 2000
 ) -> tuple[Stage, list[str]]:
     """Return a stage on which job `b` is open, and two sites without `a` have room for a product and a half."""
     monkeypatch.setitem(globals(), "RESERVE_BYTES", 1000)
@@ -323,7 +323,7 @@ def with_room_for_one_more_product(
     disks.leave(stage, 0, holder, last)
     disks.leave(stage, 1.5 * size_bytes, stand_in, roomy)
     stage.run(100)
-    assert stage.ask(stage.leader(), "submit", "b", chain("b", not_before_s=2000)).code == 201
+    assert stage.ask(stage.leader(), "submit", "b", chain("b", not_before_s=not_before_s)).code == 201
     return stage, sites
 
 
@@ -352,3 +352,54 @@ def test_a_copy_that_was_held_back_gets_the_room_before_any_new_job(
     assert stage.ask(stage.leader(), "submit", "c", chain("c", not_before_s=4000)).limit == "disk"
     stage.run(1500)
     assert set(holders(stage)) - {lost} == {holder, stand_in}
+
+
+def test_a_lone_product_is_copied_into_room_that_is_needed_only_in_five_days(
+    tmp_path: Path, disks: Disks, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage, (lost, holder, stand_in, *_) = with_room_for_one_more_product(
+        tmp_path, disks, monkeypatch, not_before_s=5 * 86_400
+    )
+    stage.strike("dropout", lost)
+    stage.run(1000)
+    assert set(holders(stage)) - {lost} == {holder, stand_in} and is_ready(stage, stand_in)
+    assert stage.ask(stage.leader(), "submit", "c", chain("c")).limit == "disk"
+
+
+def test_the_room_of_a_later_job_is_kept_once_its_time_is_near(
+    tmp_path: Path, disks: Disks, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage, (lost, *_) = with_room_for_one_more_product(tmp_path, disks, monkeypatch, not_before_s=30_000)
+    stage.run(28_000)
+    stage.strike("dropout", lost)
+    stage.run(stage.record("b").due_s - stage.now_s)
+    assert stage.all("delivered", job="b")
+
+
+@pytest.mark.parametrize("rooms", [(1.5, 1.5, 1.5, 1.5), (10, 1.5, 1.5, 1.5), (1.2, 1.5, 1.5, 0)])
+def test_a_copy_takes_room_that_an_admitted_job_can_find_at_other_sites(
+    tmp_path: Path, disks: Disks, monkeypatch: pytest.MonkeyPatch, rooms: tuple[float, ...]
+) -> None:
+    stage, (lost, *others) = with_room_for_one_more_product(tmp_path, disks, monkeypatch)
+    size_bytes = used_bytes(stage.world.machines[others[0]])
+    for name, products in zip(others, rooms, strict=True):
+        disks.leave(stage, products * size_bytes, name)
+    stage.strike("dropout", lost)
+    stage.run(1500)
+    assert len(set(holders(stage)) - {lost}) == 2 and not stage.all("delivered", job="b")
+    stage.run(stage.record("b").due_s - stage.now_s)
+    assert stage.all("delivered", job="b")
+
+
+def test_a_disk_that_is_too_small_for_the_admitted_jobs_takes_a_copy(
+    tmp_path: Path, disks: Disks, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage, (lost, holder, small, roomy, _) = with_room_for_one_more_product(tmp_path, disks, monkeypatch)
+    disks.leave(stage, 2.5 * used_bytes(stage.world.machines[holder]), holder, roomy)
+    stage.run(100)
+    assert stage.ask(stage.leader(), "submit", "c", chain("c", not_before_s=2000)).code == 201
+    stage.strike("dropout", lost)
+    stage.run(1500)
+    assert set(holders(stage)) - {lost} == {holder, small}
+    stage.run(stage.record("c").due_s - stage.now_s)
+    assert stage.all("delivered", job="b") and stage.all("delivered", job="c")

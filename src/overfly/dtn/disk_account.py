@@ -7,8 +7,8 @@ were only estimated. The other half is left to the job records, the archive and 
 The disk is measured at each question, because others write to it too. A copy is of use only when it is whole, so its
 room is *booked* before its first part is fetched.
 
-Room goes to whoever has asked first. A copy takes none that admission has *promised* to open jobs. If it is *held back*
-only for that, new jobs must leave room for it, or a steady flow of them would keep it out for good.
+Room goes to whoever has asked first. A copy takes none that is *promised* to open jobs whose data comes soon. If it is
+*held back* only for that, new jobs must leave room for it, or a steady flow of them would keep it out for good.
 """
 
 import math
@@ -22,7 +22,7 @@ from overfly.model.timeouts import FROZEN_WALL_S, HUNG_WALL_S
 class DiskAccount:
     _host: Host
     promised_bytes: float = 0
-    """How much of this disk the open jobs may yet need, as the leader has last said."""
+    """How much of this disk the open jobs will soon need, as the leader has last said."""
     _booked: dict[str, float] = field(default_factory=dict)
     """The bytes that each copy has yet to write, by job key."""
     _refused_bytes: int = 0

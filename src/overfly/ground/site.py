@@ -337,7 +337,7 @@ class SiteCore(StationCore):
             is_behind=self.leader.state.is_overloaded,
             renews=self._election.renewed_term,
             full_disks=self.leader.sequencer.first_plans.room.full_disks(),
-            promised_bytes=self.leader.sequencer.first_plans.room.promised_bytes(),
+            promised_bytes=self.leader.sequencer.first_plans.room.promised_bytes(self.host.now()),
             is_paused=self.leader.sequencer.first_plans.pause is not None,
             undecided_s=self.leader.sequencer.submissions.undecided_s,
             seats=tuple(owner.seat for owner in self.leader.sequencer.shards),

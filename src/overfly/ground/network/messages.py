@@ -142,7 +142,7 @@ class Heartbeat(codec.Message, frozen=True):
     need: Need | None = None
     """What the products that the sender must fetch will take from jobs, while its repair is behind."""
     promised_bytes: dict[str, float] = {}
-    """How much of each control site's disk the leader's open jobs may need, if any. No copy takes that room."""
+    """How much of each control site's disk the leader's open jobs need soon, if any. No copy takes that room."""
     held_back_bytes: float = 0
     """The size of a copy that waits for such room on the sender's disk. No new job takes that room."""
 

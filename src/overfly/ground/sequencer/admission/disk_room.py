@@ -1,7 +1,7 @@
 """Keeps new jobs off the stations whose disks have no room for them, and refuses them once too few sites have any.
 
 Each station's heartbeat tells what its own account has to spare: see `dtn/disk_account.py`. The open jobs are set
-against that, and so are those that are being planned. The leader's heartbeat tells the sites what those may need.
+against that, and so are those that are being planned. The leader's heartbeat tells the sites what those need soon.
 """
 
 from collections.abc import Iterator, Mapping
@@ -17,6 +17,8 @@ from overfly.model.jobs.job_format import output_sizes_mb
 from overfly.model.messaging.real_sizes import output_bytes, product_bytes
 
 _HUGE_BYTES = 100_000_000
+_SOON_S = 6 * 3600
+"""No copy waits for data that is further off. If it takes that room, `full_disks` tells operators in time."""
 
 
 class _Need(NamedTuple):
@@ -67,18 +69,32 @@ class DiskRoom:
         """Return the sites for which a job like the latest would be refused, unless only because that was huge."""
         return self._stopping(_Need(*(min(size, _HUGE_BYTES) for size in self._latest)))
 
-    def promised_bytes(self) -> dict[str, float]:
-        """Return how much of each site's disk the jobs that are open or being planned may need, if any."""
-        coming_bytes, planned = self._coming_bytes, self._usage.station_bytes
+    def promised_bytes(self, now_s: float) -> dict[str, float]:
+        """Return how much of each site's disk is kept from copies, for the jobs whose data comes soon.
+
+        A site keeps room for what plans bring to it, and for all the products unless it is excused.
+        """
+        soon, planning = self._usage.coming_by(now_s + _SOON_S), self._planning
+        coming_bytes = soon.product_bytes + planning.product_bytes
+        excused = self._excused(coming_bytes)
         promised = {
-            site: max(coming_bytes, planned.get(site, 0) + self._planning.station_bytes)
+            site: max(
+                0 if site in excused else coming_bytes, soon.station_bytes[site] + planning.station_bytes
+            )
             for site in self._fleet.sites
         }
         return {site: size_bytes for site, size_bytes in promised.items() if size_bytes}
 
-    @property
-    def _coming_bytes(self) -> float:
-        return self._usage.product_bytes + self._planning.product_bytes
+    def _excused(self, coming_bytes: float) -> set[str]:
+        """Return the sites at which a copy waits, and whose room the coming products can do without.
+
+        The products need only as many sites as they have copies: those that have room for all of them, or the most.
+        No site is excused in advance, since it would begin on a lost site's copies before it heard that it is needed.
+        """
+        spare, for_jobs = self._membership.spare_bytes(), self._membership.spare_for_jobs_bytes()
+        sites = [site for site in self._fleet.sites if site in spare]
+        sites.sort(key=lambda site: (min(spare[site], coming_bytes), for_jobs[site]), reverse=True)
+        return {site for site in sites[self._membership.copies :] if for_jobs[site] < spare[site]}
 
     def _stopping(self, need: _Need) -> tuple[str, ...]:
         """Return the sites that have no room for a job, if the others are too few to keep its product.
@@ -88,7 +104,7 @@ class DiskRoom:
         every = self._membership.spare_for_jobs_bytes()
         spare = {site: every[site] for site in self._fleet.sites if site in every}
         avoided = self._without_room(spare, need.station_bytes)
-        coming_bytes = self._coming_bytes + need.product_bytes
+        coming_bytes = self._usage.product_bytes + self._planning.product_bytes + need.product_bytes
         full = tuple(site for site in spare if site in avoided or spare[site] <= coming_bytes)
         return full if len(spare) - len(full) < self._membership.copies else ()
 

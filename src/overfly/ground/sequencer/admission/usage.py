@@ -25,11 +25,14 @@ PROCESSORS, CROSSLINKS, ANTENNAS = POOLS = range(3)
 """The kinds of resource whose time is added up over the whole fleet."""
 _POOL_OF = {tl.COMPUTE: PROCESSORS, tl.TRANSMIT: CROSSLINKS}
 _BIN_S = 60
+_HOUR_S = 3600
 _STEP_BYTES = 200
 """About how much a step adds to its job's plan, beside its own text."""
 
 _Seconds = dict[int, int]
 """The time that is reserved, by the bin's number times the number of pools, plus the pool."""
+_Bytes = Counter[tuple[int, str | None]]
+"""Real sizes by the hour in which the data is made, and by the station that gets it. None counts all products."""
 
 
 class Use(NamedTuple):
@@ -37,6 +40,13 @@ class Use(NamedTuple):
 
     own_s: float
     all_s: float
+
+
+class Coming(NamedTuple):
+    """The real size of some jobs' products, and of what those jobs bring to each station."""
+
+    product_bytes: int
+    station_bytes: Counter[str]
 
 
 class _Capture(NamedTuple):
@@ -59,8 +69,7 @@ class _Reserved(NamedTuple):
     plan: Plan
     seconds: _Seconds
     captures: list[_Capture]
-    product_bytes: int
-    station_bytes: Counter[str]
+    sizes: _Bytes
 
 
 def quota_mb(job: Job, data_mb: int) -> int:
@@ -97,6 +106,7 @@ class Usage:
         self._longest_capture_s = 0
         self.product_bytes, self.station_bytes = 0, Counter[str]()
         """The real size of the products of all the jobs that have a plan, and of what those bring to each station."""
+        self._sizes = _Bytes()
 
     def data_of(self, job: Job) -> int:
         """Return how many MB a job counts as."""
@@ -196,10 +206,26 @@ class Usage:
                     own_s, all_s = own_s + overlap_s * (capture.owner == owner), all_s + overlap_s
         return Use(own_s, all_s)
 
+    def coming_by(self, until_s: float) -> Coming:
+        """Return the part of `product_bytes` and `station_bytes` that is made by the end of the hour of `until_s`."""
+        products, stations, last = 0, Counter[str](), until_s // _HOUR_S
+        for (hour, station), size_bytes in self._sizes.items():
+            if hour > last:
+                continue
+            if station is None:
+                products += size_bytes
+            else:
+                stations[station] += size_bytes
+        return Coming(products, stations)
+
     def _add(self, reserved: _Reserved, sign: int) -> None:
-        self.product_bytes += sign * reserved.product_bytes
-        for station, size_bytes in reserved.station_bytes.items():
-            self.station_bytes[station] += sign * size_bytes
+        for (hour, station), size_bytes in reserved.sizes.items():
+            if station is None:
+                self.product_bytes += sign * size_bytes
+            else:
+                self.station_bytes[station] += sign * size_bytes
+            if left_bytes := self._sizes.pop((hour, station), 0) + sign * size_bytes:
+                self._sizes[hour, station] = left_bytes
         for totals in (self._own[reserved.owner], self._all):
             for key, seconds in reserved.seconds.items():
                 if total := totals.pop(key, 0) + sign * seconds:
@@ -221,27 +247,21 @@ class Usage:
                     until_s = min(end_s, (start_s // _BIN_S + 1) * _BIN_S)
                     seconds[start_s // _BIN_S * len(POOLS) + pool] += until_s - start_s
                     start_s = until_s
-        return _Reserved(
-            owner,
-            plan,
-            seconds,
-            captures,
-            product_bytes(self._fleet.settings, plan.tasks[-1].size_mb, plan.tasks[-1].op),
-            self._station_bytes(plan),
-        )
+        return _Reserved(owner, plan, seconds, captures, self._sizes_of(plan))
 
-    def _station_bytes(self, plan: Plan) -> Counter[str]:
+    def _sizes_of(self, plan: Plan) -> _Bytes:
         """A station keeps what it makes or is brought until the job ends. It is charged for each such output whole."""
-        fleet, sizes = self._fleet, Counter[str]()
+        fleet, sizes = self._fleet, _Bytes()
         places = {(task.node, task.output) for task in plan.tasks if task.node in self._stations}
         hops = ((hop.to, it.output) for it in plan.transfers for hop in it.route if hop.to in self._stations)
         places.update(hops)
         tasks, last = {task.output: task for task in plan.tasks}, plan.tasks[-1]
+        whole_bytes = product_bytes(fleet.settings, last.size_mb, last.op)
+        sizes[int(last.start_s // _HOUR_S), None] = whole_bytes
         for node, output in places:
-            if output == last.output:
-                sizes[node] += product_bytes(fleet.settings, last.size_mb, last.op)
-            elif output in tasks:
-                sizes[node] += output_bytes(fleet.settings, tasks[output].size_mb)
+            if task := tasks.get(output):
+                size_bytes = whole_bytes if task is last else output_bytes(fleet.settings, task.size_mb)
+                sizes[int(task.start_s // _HOUR_S), node] += size_bytes
         return sizes
 
 

@@ -1,9 +1,9 @@
 # Every bug, by mechanism
 
-`scripts/bug_index.py` makes this list of 783 bugs from their pages.
+`scripts/bug_index.py` makes this list of 788 bugs from their pages.
 Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is the page to read first.
 
-- [Backup and restore](#backup-and-restore): 50
+- [Backup and restore](#backup-and-restore): 53
 - [Blame](#blame): 30
 - [Changes of the fleet](#changes-of-the-fleet): 57
 - [Clocks](#clocks): 19
@@ -14,13 +14,13 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 - [Leaders and shards](#leaders-and-shards): 29
 - [Orders and the catalogue](#orders-and-the-catalogue): 78
 - [Planning and repair](#planning-and-repair): 85
-- [Products on the ground](#products-on-the-ground): 45
+- [Products on the ground](#products-on-the-ground): 46
 - [Retries and the API](#retries-and-the-api): 50
 - [Schedules and outages](#schedules-and-outages): 11
 - [Security](#security): 25
 - [The check and the tests](#the-check-and-the-tests): 35
 - [The console and reports](#the-console-and-reports): 22
-- [The object store and expiry](#the-object-store-and-expiry): 27
+- [The object store and expiry](#the-object-store-and-expiry): 28
 
 ## Backup and restore
 
@@ -30,6 +30,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A cluster whose bundles were lost could not be restored](no-restore-without-the-bundles.md) | Lost data |
 | [A later accepted loss kept the wrong segments](each-loss-was-judged-apart.md) | Lost data |
 | [A product that was left out of one backup stayed out of every increment](a-product-that-was-left-out-stayed-out.md) | Lost data |
+| [A restore after an accepted loss dropped a spared product](a-found-again-product-left-the-spared-ones.md) | Lost data |
 | [A restore and an accepted loss did not know what the store had](recovery-never-asked-the-store.md) | Lost data |
 | [A restore dropped a job for an earlier one](restore-dropped-a-job-for-an-earlier-one.md) | Lost data |
 | [A restore dropped a product that expiry had spared](a-restore-dropped-a-spared-product.md) | Lost data |
@@ -51,12 +52,14 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [`--reuse` ignored the folders that an increment rests on](reuse-ignored-an-increments-earlier-folders.md) | Lost data |
 | [A forgotten product kept out the next large product of its key](a-forgotten-product-kept-out-the-next.md) | Other broken promise |
 | [A product that could not be read in the earlier backup stopped the next](an-unreadable-product-stopped-a-backup.md) | Other broken promise |
+| [A store that was gone for good blocked every restore with disks](a-lost-store-blocked-every-restore.md) | Other broken promise |
 | [`restore --events` missed jobs that its logs told of](restore-missed-jobs-in-the-logs.md) | Other broken promise |
 | [A loss could not be accepted in a fleet with a long history](loss-not-accepted-after-months.md) | Security hole, crash or hang |
 | [A restore onto a full disk printed a traceback](restore-onto-a-full-disk.md) | Security hole, crash or hang |
 | [A restore with every disk revived a revoked token](a-restore-revived-a-revoked-token.md) | Security hole, crash or hang |
 | [A restored cluster waited for a station that had retired](a-restored-cluster-waited-for-a-retired-station.md) | Security hole, crash or hang |
 | [A restored fleet took sessions for the original's ports](a-restored-fleet-took-sessions-for-old-ports.md) | Security hole, crash or hang |
+| [A second restore kept a revoked token, and did not warn](a-second-restore-kept-a-revoked-token.md) | Security hole, crash or hang |
 | [No backup could be taken after an accepted loss](backup-failed-after-a-loss.md) | Security hole, crash or hang |
 | [Whoever read a backup could make links to later products](backup-could-sign-links.md) | Security hole, crash or hang |
 | [A backup's audit trail told of changes that the backup lacked](a-backups-trail-was-ahead-of-it.md) | Wrong answer |
@@ -686,6 +689,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Copies took the room of an admitted job](copies-took-the-room-of-an-admitted-job.md) | Other broken promise |
 | [Jobs failed because one product site sent heartbeats but took no job data](product-site-took-no-job-data.md) | Other broken promise |
 | [Jobs failed because their products landed on a station that could send no job data](product-stranded-at-its-station.md) | Other broken promise |
+| [Jobs for next week stopped the repair of copies](jobs-for-next-week-stopped-the-repair-of-copies.md) | Other broken promise |
 | [Lone products waited half an hour for slots](lone-products-waited-half-an-hour-for-slots.md) | Other broken promise |
 | [Lost messages kept a product single](lost-messages-kept-a-product-single.md) | Other broken promise |
 | [No new capture for a stranded product](no-new-capture-for-a-stranded-product.md) | Other broken promise |
@@ -881,6 +885,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [An old store was forgotten while it lacked its objects](an-old-store-was-forgotten-while-it-lacked-objects.md) | Lost data |
 | [Failed reads and deletions raised no alert, and held up all the rest](the-stores-failures-had-no-owner.md) | Lost data |
 | [Nothing noticed that the object store had lost a product](lost-objects-went-unnoticed.md) | Lost data |
+| [Sites with new disks forgot an old store that lacked its objects](new-disks-forgot-an-old-store.md) | Lost data |
 | [A product expired before its delivery was logged](a-product-expired-before-its-delivery-was-logged.md) | Other broken promise |
 | [A restarted site took back a removed product](a-restarted-site-took-back-a-removed-product.md) | Other broken promise |
 | [An accent in a comment hid the object store's keys](an-accent-hid-the-stores-keys.md) | Other broken promise |

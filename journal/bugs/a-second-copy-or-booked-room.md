@@ -8,4 +8,4 @@
 
 **Why it is open.** In both tests the only room that can be reached is booked. So either saved data keeps one holder, or the job gives way. In the ground's test two disks have room for one more copy each, and the two products need three. Saved data comes first, since a job can be repeated. Admission could keep room for the loss of a whole site, which would leave a fifth of every disk unused, and would not cover a second loss.
 
-**Tests.** `test_lone_pieces_cost_no_other_job_its_capture` is an expected failure. `test_repairs_leave_the_room_that_an_admitted_job_needs` now passes.
+**Test.** `test_repairs_leave_the_room_that_an_admitted_job_needs` in `tests/simulation/test_full_disks.py`.

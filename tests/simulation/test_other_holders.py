@@ -8,7 +8,7 @@ from overfly.model import codec
 from overfly.model.jobs.plan import Hop, Output
 from overfly.model.messaging.bundles import ControlBundle, DataBundle, SourceRoute
 from overfly.model.messaging.messages import BELIEVE_S, Holding
-from overfly.satellite.other_holders import Word
+from overfly.satellite.other_holders import ASK_AGAIN_S, ASK_UNHEARD_S, LAGGING_QUESTIONS, OtherHolders, Word
 from tests.pieces import cut
 from tests.simulation.stage import Stage, chain, job
 from tests.swarm.jobs import Json
@@ -103,3 +103,24 @@ def test_word_that_makes_no_sense_is_rejected(tmp_path: Path, body: bytes) -> No
     stage.run(10)
     stage.world.machines["s-000"].core.receive("s-001", ControlBundle("s-001", "s-000", 9e4, body))
     assert len(stage.all("rejected", node="s-000")) == 1
+
+
+def test_a_satellite_that_lags_asks_a_few_holders_at_a_time_and_each_in_its_turn(tmp_path: Path) -> None:
+    stage = Stage(tmp_path, chain(not_before_s=20_000), shape="tight")
+    stage.until("booked")
+    stop_the_ground(stage, 4 * HOUR_S)
+    machine, peers, asked = stage.world.machines["s-000"], [f"s-00{n}" for n in range(1, 7)], []
+    core = machine.core
+    core.send_spares_unasked = lambda: None
+    for peer in peers:
+        core.store.take(*cut(Output(peer, "cap", 1), b"1", 1, 10, {"cap": 1}, 9e4)[0], peer)
+    others = OtherHolders(
+        machine, stage.world.fleet, core.store, core.custody, lambda to, _: asked.append(to)
+    )
+    stage.run(ASK_UNHEARD_S)
+    for turn in range(1, 4):
+        stage.run(ASK_AGAIN_S + 1)
+        others.ask(is_lagging=True)
+        others.ask(is_lagging=True)
+        assert len(asked) == turn * LAGGING_QUESTIONS
+    assert sorted(asked) == peers

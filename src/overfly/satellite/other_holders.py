@@ -12,6 +12,9 @@ delete theirs. That holds even if one of the keepers lies.
 
 An order to delete may be an hour old, and by then this satellite may doubt one of its keepers. It then asks that one,
 and keeps the order until the answer comes.
+
+A question and its answer each cross many relays. So a satellite whose host lags asks only a few holders at a time, and
+its other pieces get their spares as if no answer had come.
 """
 
 import math
@@ -35,6 +38,8 @@ ASK_AFTER_S = 3000
 ASK_UNHEARD_S = 1200
 """A satellite that hears nothing at all from ground control asks sooner."""
 ASK_AGAIN_S = 450
+LAGGING_QUESTIONS = 2
+"""A satellite whose host lags asks so many holders in `ASK_AGAIN_S`."""
 _FEWEST_KEEPERS = 3
 
 
@@ -79,6 +84,7 @@ class OtherHolders:
         self._host, self._fleet, self._store, self._custody, self._send = host, fleet, store, custody, send
         self._enough = max(_FEWEST_KEEPERS, fleet.policy.repair.max_copies)
         self._known: dict[Held, _Known] = {}
+        self._asked_s = -math.inf
         self._doubted: dict[str, tuple[Release, list[Held]]] = {}
         """Each job's latest order to delete, if that waits for a keeper's answer, and the pieces concerned."""
 
@@ -90,11 +96,13 @@ class OtherHolders:
             held.other_holder_s < since_s and not held.is_in_trail for held in self._store.everything()
         )
 
-    def ask(self) -> None:
+    def ask(self, *, is_lagging: bool = False) -> None:
         """Ask about each piece of which there has been no word for long, or of which further holders were named."""
         now_s = self._host.now()
         self._known = {held: known for held, known in self._known.items() if self._store.holds(held)}
         self._doubted = {job: d for job, d in self._doubted.items() if any(map(self._store.holds, d[1]))}
+        if is_lagging and self._asked_s >= now_s - ASK_AGAIN_S:
+            return
         questions: dict[str, list[Held]] = defaultdict(list)
         stale_s = self._custody.copies.stale_s(ASK_AFTER_S, ASK_UNHEARD_S)
         for held in self._store.everything():
@@ -106,9 +114,22 @@ class OtherHolders:
                 peers = known.to_ask.union(self._custody.copies.counts_on(held) if is_stale else ())
                 for peer in filter(self._is_other_satellite, sorted(peers)):
                     questions[peer].append(held)
-                known.to_ask, known.asked_s = set(), now_s
-        for peer, pieces in questions.items():
-            self._ask(peer, pieces)
+                if not is_lagging:
+                    known.to_ask, known.asked_s = set(), now_s
+        for peer in self._foremost(questions) if is_lagging else questions:
+            self._asked_s = now_s
+            for held in questions[peer]:
+                self._known[held].to_ask.discard(peer)
+                self._known[held].asked_s = now_s
+            self._ask(peer, questions[peer])
+
+    def _foremost(self, questions: dict[str, list[Held]]) -> list[str]:
+        """Return the holders of the pieces that have waited longest for a question, and among those of the most."""
+
+        def rank(peer: str) -> tuple[float, int]:
+            return min(self._known[held].asked_s for held in questions[peer]), -len(questions[peer])
+
+        return sorted(questions, key=rank)[:LAGGING_QUESTIONS]
 
     def kept_elsewhere(self, release: Release, pieces: list[Held]) -> list[Held]:
         """Return those of `pieces` for which no keeper of `release` is in doubt, and ask about the rest."""

@@ -9,7 +9,7 @@ One machine cannot say, since 480 satellites at that speed need hosts that fall 
 ## The answer
 
 It does not hold. Three runs were made, each once, and each was stopped early. None came near the aim of no failed job, 2% refused and a p95 under 180 minutes.
-They showed three causes that 80 satellites had not. One is mended in part, one has a patch that is not in the release, and one is untouched. `overfly check` was not run on these records.
+They showed three causes that 80 satellites had not. One is mended in part, one is mended on the evidence of one run, and one is untouched. `overfly check` was not run on these records.
 
 ## The set-up
 
@@ -79,7 +79,7 @@ The third run had a patch, by which a satellite whose host lags asks only two ho
 | forwarding's share of the satellites' time | 52% | 11% |
 
 Here a satellite counts as slow if its late timers add up to 15% of the time. So the patch seems to cure this collapse, on the evidence of one run.
-It is not in the release, since it has not met the swarm, and its further spares have not been tried against tight stores. It did not rescue the jobs either.
+[It is kept](bugs/holders-questions-overloaded-the-satellites.md), though its further spares have not been tried against tight stores on real processes. It did not rescue the jobs.
 
 ### A new leader has no limit
 
@@ -103,7 +103,7 @@ They collapsed after the first faults, which the first run bore at a p95 of 78 m
 ## What to try next
 
 1. Bound the jobs under way after a trouble, across a change of leader, and count a shard that is behind as a trouble.
-2. Put the limit on questions through the swarm, and release it.
+2. Try the limit on questions against tight stores.
 3. Make word of losses cheaper, or give a cluster more than two shards.
 4. Find out why nine searches in ten for a repair led to no plan.
 5. Play the old and the new code alternately, on machines with steady cores.

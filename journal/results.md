@@ -45,7 +45,7 @@ The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --le
 | bug | state | commit | what the fix cost, or what is left |
 |---|---|---|---|
 | sky | fixed on one machine | `86c5d54c` | Its script holds in six runs of six. The simulated day's p95 stays at 63.1 minutes, and that of its busiest slice rises from 94.9 to 96.4. After an overload, new jobs get 503 for longer. |
-| machines 1, K43 | **open** | `86c5d54c` | [On twelve machines](a-day-on-twelve-machines.md) the fleet still did not recover from a power cut of all ground hosts. Nor does one machine whose satellites use 72% of their cores when calm. |
+| machines 1, K43 | **open** | `86c5d54c` | [On twelve machines](a-day-on-twelve-machines.md) the fleet did not recover in any of three runs. They showed three more causes: shards that stayed behind, which is mended in part; the holders' questions, which is mended; and a new leader that has no limit, which is open. Those two fixes have had no independent test. One machine whose satellites use 72% of their cores when calm does not recover either. |
 | machines 2 | fixed | `7741309a` | |
 | limits 1, 2, 5 | fixed | `d3d201a3` | Dry runs compete with jobs, two for each sender. |
 | limits 3, 4, record 3, custody 1 | fixed | `13afe4a2` | With 1,024 files, a site takes 256 requests at once. |
@@ -106,10 +106,11 @@ The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --le
 | store2, the fixes of stores and backups | `9b3eb3a6` | 6 | All are fixed in `9c7f76ff`. Three were new with the fixes, and two of those lost data. |
 | readers2, the fixes for readers, the pool and clients | `f982f9d5` | 7 | 2 and 3 were new with the fixes, and are fixed, as are 4 to 6 and two leads. Those fixes have had no independent test. 1 is the cost of pool 2 above, and 7 is clients 9. |
 | copies2, the fixes for copies and overload | `f982f9d5` | 2 | Both were new with the fixes, and are fixed: jobs for next week stopped the repair of copies, and urgent jobs took the repairs' turns. Those fixes have had no independent test. |
-| store3, the second fixes of restores and stores | `4fdc2f1e` | 5 | 1, 2, 3 and 5 are fixed, and those fixes have had no independent test. 2 was new with `9c7f76ff`. 4, a spared product and the logs of 0.4.0 alone, is **open.** |
+| store3, the second fixes of restores and stores | `4fdc2f1e` | 5 | 1, 2, 3 and 5 are fixed. The script of 2 needs the new `--lost-store`. Those fixes have had no independent test. 2 was new with `9c7f76ff`. 4, a spared product and the logs of 0.4.0 alone, is **open.** |
 
 The fault check was run three times at `f982f9d5`, and **none of the runs held.** Seed 7741, with shared tiles, broke `trail` and `backup`, whose cause is [undone](bugs/cells-left-the-audit-trail.md), and `capture-terms` for record 9.
 Seed 77031 broke `capture-terms`, probably because its client overstated its wait. Seed 77032 broke `two-copies` for a product that the second site had logged as `kept`, which that rule does not read. None was run again.
+At `e6ae218d`, seed 88101 with shared tiles held all 85 rules. FC2
 
 The swarm found two more, which are fixed: a restarted site took back a removed product (`9919d634`), and the fixes for sources let a node run an expired job's attempts again (`17357f44`).
 

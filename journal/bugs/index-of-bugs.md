@@ -1,17 +1,17 @@
 # Every bug, by mechanism
 
-`scripts/bug_index.py` makes this list of 788 bugs from their pages.
+`scripts/bug_index.py` makes this list of 790 bugs from their pages.
 Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is the page to read first.
 
 - [Backup and restore](#backup-and-restore): 53
 - [Blame](#blame): 30
 - [Changes of the fleet](#changes-of-the-fleet): 57
 - [Clocks](#clocks): 19
-- [Custody and second copies](#custody-and-second-copies): 56
+- [Custody and second copies](#custody-and-second-copies): 57
 - [Disks and job records](#disks-and-job-records): 50
 - [Hosts and input files](#hosts-and-input-files): 31
 - [Imaging](#imaging): 83
-- [Leaders and shards](#leaders-and-shards): 29
+- [Leaders and shards](#leaders-and-shards): 30
 - [Orders and the catalogue](#orders-and-the-catalogue): 78
 - [Planning and repair](#planning-and-repair): 85
 - [Products on the ground](#products-on-the-ground): 46
@@ -258,6 +258,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [An output that had nowhere to go failed its job for being too large to travel](output-that-stayed-failed-its-job.md) | Security hole, crash or hang |
 | [Doubted pieces took the passes that a lost copy needed](doubted-pieces-starved-a-lost-copy.md) | Security hole, crash or hang |
 | [Queueing spares kept every station busy for good](spares-wedged-every-station.md) | Security hole, crash or hang |
+| [The holders' questions to each other kept the satellites' hosts full](holders-questions-overloaded-the-satellites.md) | Security hole, crash or hang |
 | [A lost piece passed for a late one](a-lost-piece-passed-for-a-late-one.md) | Wrong answer |
 | [A piece that was written late outlasted its job](a-late-piece-outlasted-its-job.md) | Wrong answer |
 | [A piece that was written too late is held after a restart](a-late-piece-is-held-after-a-restart.md) | Wrong answer |
@@ -459,6 +460,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A change of leader at ten times Kestrel took five tries](change-of-leader-at-ten-times.md) | Security hole, crash or hang |
 | [A large step deposed the leader](a-large-step-deposed-the-leader.md) | Security hole, crash or hang |
 | [A leader that was behind with its reports fell further behind](unread-reports.md) | Security hole, crash or hang |
+| [A new leader admits at once all that has waited](a-new-leader-has-no-limit-on-plans.md) | Security hole, crash or hang |
 | [A ping to a slow shard lost the messages beside it](a-ping-lost-its-batch.md) | Security hole, crash or hang |
 | [A sequencer under load lost its term, and its successor stayed behind](a-starved-sequencer.md) | Security hole, crash or hang |
 | [A shard that fell behind stayed behind, and its jobs got no repair](a-shard-that-fell-behind-stayed-behind.md) | Security hole, crash or hang |

@@ -89,6 +89,7 @@ The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --le
 | bug | state | commit | what is left |
 |---|---|---|---|
 | The upgrade under load, which failed now and then | fixed | `300f644a` | The record had no interval for a host's stop. |
+| The test of replaced sites, which failed once at `e6ae218d` | fixed | | [A prompted copy was not counted](bugs/a-prompted-copy-was-not-counted.md). |
 | K64, for a late capture | fixed | `8fb39dd3` | |
 | Tests that the store's bin has eased | **open** | `46eb11af` | By a second reading, three are still weaker than in 0.4.0. No real site is seen to empty its bin, the first reaction after an outage may take 900 s in place of 300, and only six seeds have a final deletion among their faults. |
 | The rest of K56 to K73, machines 4 | **open** | | |
@@ -110,7 +111,7 @@ The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --le
 
 The fault check was run three times at `f982f9d5`, and **none of the runs held.** Seed 7741, with shared tiles, broke `trail` and `backup`, whose cause is [undone](bugs/cells-left-the-audit-trail.md), and `capture-terms` for record 9.
 Seed 77031 broke `capture-terms`, probably because its client overstated its wait. Seed 77032 broke `two-copies` for a product that the second site had logged as `kept`, which that rule does not read. None was run again.
-At `e6ae218d`, seed 88101 with shared tiles held all 85 rules. FC2
+At `e6ae218d`, seed 88101 with shared tiles held all 85 rules. So did seed 88102, with `[ground]` and two shards.
 
 The swarm found two more, which are fixed: a restarted site took back a removed product (`9919d634`), and the fixes for sources let a node run an expired job's attempts again (`17357f44`).
 

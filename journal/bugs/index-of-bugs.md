@@ -1,6 +1,6 @@
 # Every bug, by mechanism
 
-`scripts/bug_index.py` makes this list of 790 bugs from their pages.
+`scripts/bug_index.py` makes this list of 791 bugs from their pages.
 Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is the page to read first.
 
 - [Backup and restore](#backup-and-restore): 53
@@ -14,7 +14,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 - [Leaders and shards](#leaders-and-shards): 30
 - [Orders and the catalogue](#orders-and-the-catalogue): 78
 - [Planning and repair](#planning-and-repair): 85
-- [Products on the ground](#products-on-the-ground): 46
+- [Products on the ground](#products-on-the-ground): 47
 - [Retries and the API](#retries-and-the-api): 50
 - [Schedules and outages](#schedules-and-outages): 11
 - [Security](#security): 25
@@ -680,6 +680,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Lost products waited behind new jobs](lost-products-behind-new-jobs.md) | Lost data |
 | [Products were deleted for a bad read](deleted-on-a-bad-read.md) | Lost data |
 | [The first old disk to return destroyed the product on the second](first-old-disk-destroyed-a-product.md) | Lost data |
+| [A copy that another site had prompted was not counted as fetched](a-prompted-copy-was-not-counted.md) | Other broken promise |
 | [A delivery waited because its site was blamed for another job](delivery-waited-for-a-doubt.md) | Other broken promise |
 | [A download that ended early kept its part](a-download-that-ended-early-kept-its-part.md) | Other broken promise |
 | [A download that one site fetched from another ignored the line](download-ignored-the-line.md) | Other broken promise |

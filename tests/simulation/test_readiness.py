@@ -7,6 +7,8 @@ import pytest
 
 from overfly.ground.products import sweep
 from overfly.ground.products.parts import put_product
+from overfly.ground.products.prompter import Prompter
+from overfly.ground.products.scrubber import Scrubber
 from overfly.ground.records.archive import segment_in
 from overfly.model.errors import Unreadable
 from overfly.model.future import spawn
@@ -264,3 +266,16 @@ def test_a_site_is_not_ready_while_it_lacks_a_segment_that_is_newer_than_its_las
         assert not is_ready(stage, site)
     until_ready(stage, site)
     assert has_intact_segment(stage, site)
+
+
+def test_a_product_counts_as_fetched_if_another_site_has_prompted_that(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The other sites go by a site's last heartbeat, so their prompt can come just before its own round."""
+    stage, (holder, *_) = delivered(tmp_path)
+    monkeypatch.setattr(Scrubber, "_mend_soon", lambda *_: None)
+    monkeypatch.setattr(Prompter, "_sites_to_prompt", lambda self: {holder} - {self._host.name})
+    stage.strike("dropout", holder, for_s=1)
+    stage.run(1800)
+    assert holder in holders_of(stage, "a")
+    assert stage.world.machines[holder].core.scrubber.progress().products_fetched == 1

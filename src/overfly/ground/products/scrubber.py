@@ -104,7 +104,6 @@ class Scrubber:
     _jobs_to_check: int = 0
     _segments: int = 0
     """How many segments the archive had in the latest round."""
-    _fetched: int = 0
     _lacking: dict[str, bytes] = field(default_factory=dict)
     """The products that are being mended, or are waiting in `_to_mend`. They are encoded, as they may be all."""
     _menders: int = 0
@@ -169,7 +168,7 @@ class Scrubber:
             max(0, self._segments - self._registry.archive.count),
             len(self.incomplete_segments),
             len(self._lacking),
-            self._fetched,
+            self._products.fetched,
             len(self._out_of_reach),
         )
 
@@ -368,10 +367,10 @@ class Scrubber:
         absence, places = None, self._membership.places()
         if key in self._given_up and await self._products.absence(key, delivery) is None:
             self._given_up.pop(key, None)
-        if self._belongs_here(key, delivery):
-            if await self._products.ensure_copy(key, delivery, is_on_record=True):
-                self._fetched += 1
-            elif (is_removed := await self._is_removed(key)) is None:
+        if self._belongs_here(key, delivery) and not await self._products.ensure_copy(
+            key, delivery, is_on_record=True
+        ):
+            if (is_removed := await self._is_removed(key)) is None:
                 return False
             elif not is_removed and await self._crowded_out.pass_on(key, delivery):
                 self._note(key, delivery, None, is_passed_on=True)

@@ -71,6 +71,8 @@ class ProductStore:
         """Set when a product fails a read, so that the scrubber starts a round."""
         self.bad_reads = 0
         """How often a part on this disk has been newly found corrupt or unreadable."""
+        self.fetched = 0
+        """How many products this station has lacked and fetched, whoever has asked for that."""
         self._account, self._settings = store.account, fleet.settings
         self.wanted_bytes: dict[str, float] = {}
         """For each product that has found no room on this disk, how much it needs."""
@@ -222,8 +224,11 @@ class ProductStore:
         if (securing := self._securing.get(name := (key, delivery.sha256))) is not None:
             return await securing
         self._securing[name] = Future()
+        # A delivery only shelves the pieces that are here already.
+        was_lacking = not (self.shelf.has if is_on_record else self.shelf.has_any)(key, delivery)
         self.accept(key, delivery)
         if is_intact := await self._secure_anywhere(key, delivery):
+            self.fetched += was_lacking and self.shelf.has(key, delivery)
             self.fetcher.stalls.keys.pop(key, None)
             self.wanted_bytes.pop(key, None)
         self._account.release(key)

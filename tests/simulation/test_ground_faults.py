@@ -206,7 +206,7 @@ def test_a_product_that_waited_out_a_loss_of_control_is_late_for_that_reason_tho
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.setattr(SpareStorage, "make_room", lambda *_: False)  # So the spares go to stations.
-    monkeypatch.setattr(OtherHolders, "ask", lambda _: None)  # Otherwise none would be needed.
+    monkeypatch.setattr(OtherHolders, "ask", lambda _, is_lagging: None)  # Otherwise none would be needed.
     stage = Stage(tmp_path, slow_join() | {"deadline_s": 5000})
     stage.until("computed", step="join")
     unbooked = [site for site in stage.world.fleet.sites if site not in stage.all("booked")[-1]["nodes"]]

@@ -161,7 +161,7 @@ def test_at_once_if_the_other_holder_is_silent_and_the_ground_is_far(tmp_path: P
 def test_no_spare_is_sent_while_ground_control_passes_on_word_of_the_other_holder(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_told: bool
 ) -> None:
-    monkeypatch.setattr(OtherHolders, "ask", lambda _: None)
+    monkeypatch.setattr(OtherHolders, "ask", lambda _, is_lagging: None)
     if not is_told:
         monkeypatch.setattr(Copies, "sightings", lambda *_: {})
     stage = Stage(tmp_path, long_wait(size_mb=100), policy="transfers.trail_s = 0")

@@ -1,4 +1,7 @@
-"""Carries a stream between a site and a shard over a connection, with one write for each turn of the loop.
+"""Carries a stream between a site and a shard over a connection, in few writes.
+
+An idle stream is written to in the same turn of the loop. A busy one is written to at a pace, since each write wakes
+the other end, and a wake-up costs as much as several messages.
 
 Nothing is ever skipped. A message that cannot be read raises, and so ends the process, which is then replaced.
 """
@@ -14,11 +17,14 @@ from msgspec import Raw
 from overfly.aio.rpc import Channel, Message, Streams
 from overfly.model import codec
 from overfly.model.ports import NodeClock
-from overfly.model.timeouts import SAMPLE_WALL_S
+from overfly.model.timeouts import REST_WALL_S, SAMPLE_WALL_S
+from overfly.security.leaky_bucket import LeakyBucket
 
 _Batch = tuple[float, float, Raw]
 _READING_WALL_S = SAMPLE_WALL_S / 2
 """How long one stream's messages may keep the loop in one turn. Many seconds' worth of them fit in its buffer."""
+GAP_WALL_S, BURST = 2 * REST_WALL_S, 4
+"""The pace of writes, and how many may follow each other at once after a lull."""
 _DRIFT = 0.002
 """The least time that a batch seems to take may grow by this share of the time that passes."""
 
@@ -42,6 +48,7 @@ class ShardStream:
         self._channel: Channel[_Batch] | None = None
         self._unsent: list[Raw] = []
         self._is_flush_due = False
+        self._pace = LeakyBucket((BURST - 1) * GAP_WALL_S)
         self.is_open = True
         self.batches = 0
         """How many batches have come."""
@@ -63,7 +70,7 @@ class ShardStream:
             self._unsent.append(Raw(codec.encode_bare(message)))
             if not self._is_flush_due:
                 self._is_flush_due = True
-                asyncio.get_running_loop().call_soon(self.flush)
+                asyncio.get_running_loop().call_later(self._pace.wait_wall_s(), self.flush)
 
     async def run(self, connection: Streams, hear: Callable[[Message], None]) -> None:
         """Pass each message that comes to `hear`, until either end has closed the stream or a fault has cut it."""
@@ -95,5 +102,6 @@ class ShardStream:
         self._is_flush_due = False
         if self._channel and self._unsent:
             self._before_write()
+            self._pace.charge(GAP_WALL_S)
             self._channel.send((self._wall_s(), self._clock.frozen_s - self._frozen_before_s, self._unsent))
             self._unsent = []

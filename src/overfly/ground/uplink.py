@@ -2,7 +2,7 @@
 
 import math
 from collections import OrderedDict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -110,21 +110,16 @@ class Uplinks:
         self._clock, self._has_stepped = clock, has_stepped
         self._ends_s: OrderedDict[str, dict[str, float]] = OrderedDict()
 
-    def ends_due_s(self, key: str) -> dict[str, float]:
-        """Return when the latest word of a job's end is due at each satellite to which any has lately been sent."""
-        return dict(self._ends_s.get(key, ()))
-
     def end_is_on_its_way(self, satellite: str, key: str, at_s: float) -> bool:
         """Return whether word of a job's end has been sent that could not have reached the satellite by `at_s`."""
         return at_s < self._ends_s.get(key, {}).get(satellite, -math.inf)
 
-    def note_end(self, key: str, due_s: Mapping[str, float]) -> None:
-        """Note that word of a job's end is on its way to these satellites."""
+    def _note_end(self, key: str, satellite: str, due_s: float) -> None:
         ends_s, now_s = self._ends_s, self._clock.now()
         while ends_s and max(next(iter(ends_s.values())).values()) < now_s - _CROSSING_S:
             ends_s.popitem(last=False)
-        if soon_s := {satellite: at_s for satellite, at_s in due_s.items() if at_s < now_s + _CROSSING_S}:
-            ends_s[key] = ends_s.pop(key, {}) | soon_s
+        if due_s < now_s + _CROSSING_S:
+            ends_s[key] = ends_s.pop(key, {}) | {satellite: due_s}
 
     def send(
         self, satellite: str, telecommand: Telecommand, way: CommandRoute | None = None
@@ -142,5 +137,5 @@ class Uplinks:
             body = self._signatory.sign(satellite, self.router.with_charges(satellite, telecommand))
             self.tell(way.station, Uplink(address(way.station, satellite, body, way.route)))
             for job in telecommand.jobs if isinstance(telecommand, EndJobs) else ():
-                self.note_end(job.key, {satellite: way.route[-1].end_s})
+                self._note_end(job.key, satellite, way.route[-1].end_s)
         return way

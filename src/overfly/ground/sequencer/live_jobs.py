@@ -18,6 +18,7 @@ from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.records.writer import Deposed, FencedWriter, TokensChanged
 from overfly.ground.sequencer.admission.usage import Usage
+from overfly.ground.sequencer.announced import AnnouncedEnds
 from overfly.ground.sequencer.booking.committer import Committer
 from overfly.ground.sequencer.booking.pass_schedule import PassSchedule
 from overfly.ground.sequencer.booking.planner_queue import PlannerQueue
@@ -31,7 +32,6 @@ from overfly.ground.stream import messages as said
 from overfly.ground.stream.admission import NewJob
 from overfly.ground.stream.changes import Blamed, Slipped
 from overfly.ground.stream.requests import Verdict
-from overfly.ground.uplink import Uplinks
 from overfly.model.calls.audit_log import Act
 from overfly.model.errors import Unavailable
 from overfly.model.events.failures import InternalError
@@ -71,11 +71,11 @@ class LiveJobs:
         passes: PassSchedule,
         vacating: Vacating,
         confirmations: Confirmations,
-        uplinks: Uplinks,
         usage: Usage,
     ) -> None:
         self._host, self._state, self._shards, self._writer = host, state, shards, writer
-        self._committer, self._confirmations, self._uplinks = committer, confirmations, uplinks
+        self._committer, self._confirmations = committer, confirmations
+        self.announced = AnnouncedEnds(host, registry)
         self._planners, self._incidents, self._passes, self._vacating = planners, incidents, passes, vacating
         self.saved: dict[str, SavedJob] = {}
         """The jobs that have a controller, as they were last written."""
@@ -257,18 +257,18 @@ class LiveJobs:
         self._state.publish(Slipped(record, asked.history.revisions))
         return Verdict(True)
 
-    def _announced(self, asked: said.MarkLogged | said.Close) -> SavedJob:
-        job = self.saved[asked.key]
+    def _announced(self, key: str) -> SavedJob:
+        job = self.saved[key]
         job.is_logged = job.is_announced = True
-        self._uplinks.note_end(asked.key, asked.told_s)
+        self.announced.add(job.record)
         return job
 
     async def _mark_logged(self, asked: said.MarkLogged) -> None:
-        self._announced(asked)
+        self._announced(asked.key)
         await self._writer.mark_logged(asked.key)
 
     async def _close(self, asked: said.Close) -> Verdict:
-        key, job = asked.key, self._announced(asked)
+        key, job = asked.key, self._announced(asked.key)
         try:
             await self._vacating.close(job.live, job.live.expires_s(job.record))
         except (Deposed, Unavailable):

@@ -136,7 +136,6 @@ class Sequencer:
             passes,
             vacating,
             confirmations,
-            uplinks,
             followed.usage,
         )
         self._overstays = Overstays(state, shards, committer.ledger, jobs.saved)
@@ -181,7 +180,7 @@ class Sequencer:
             version_sender,
             jobs.saved,
         )
-        ended = EndedJobs(site, state, jobs, uplinks, fence, submissions.is_deciding)
+        ended = EndedJobs(site, state, shards, jobs, uplinks, fence, submissions.is_deciding)
         self.reception = Reception(site, state, shards, jobs, signer, self._read_telemetry, self.watch, ended)
         self._denying = Denying(host, state, writer, passes)
         self._forecasts = Forecasts(host, self.term, writer, exchanges)

@@ -29,7 +29,7 @@ from overfly.ground.stream.link import Link
 from overfly.ground.uplink import CommandRouter, Uplinks
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
-from overfly.model.messaging.messages import Bulletin, Execute, NoteSightings, SuspectCopies
+from overfly.model.messaging.messages import Bulletin, EndJobs, Execute, NoteSightings, SuspectCopies
 from overfly.model.ports import ShardHost
 
 _Sending = act.SendToSatellite | act.SendToStation
@@ -77,11 +77,17 @@ class Deeds:
         else:
             self._send(number)
 
-    async def tell_end(self, key: str) -> dict[str, float]:
-        """Wait until word of a job's end has left. Return when it is due at each satellite."""
+    async def until_told(self, key: str) -> None:
+        """Wait until word of a job's end has left."""
         if hold := self._holds.get(key):
             await hold.lifted
-        return self._uplinks.ends_due_s(key)
+
+    def tell_of_ends(self, held: said.StillHeld) -> None:
+        """Tell a satellite of the ended jobs that it has listed, unless word of them has crossed its telemetry."""
+        satellite, is_on_its_way = held.satellite, self._uplinks.end_is_on_its_way
+        untold = tuple(job for job in held.jobs if not is_on_its_way(satellite, job.key, held.at_s))
+        if untold and (way := self._router.route(satellite)):
+            self.do(untold[0].key, act.SendToSatellite(satellite, EndJobs(untold), way))
 
     def unsettled(self) -> set[str]:
         """Return the jobs with a deed that may not have been done, and cannot simply be done again."""

@@ -314,10 +314,12 @@ class JobRunner:
             if not (await self.link.ask(save)).is_yes:
                 return self.handle(controller, events.Unconfirmed())
         else:
-            await self.link.ask(said.MarkLogged(record.key, await self._deeds.tell_end(record.key)))
+            await self._deeds.until_told(record.key)
+            await self.link.ask(said.MarkLogged(record.key))
         self.handle(controller, events.Saved(record, controller.live))
 
     async def _close(self, key: str) -> None:
         """The job stays in the records until word of its end has left, so that an heir would send that."""
-        if (await self.link.ask(said.Close(key, await self._deeds.tell_end(key)))).is_yes:
+        await self._deeds.until_told(key)
+        if (await self.link.ask(said.Close(key))).is_yes:
             self.drop([key])

@@ -73,6 +73,7 @@ class Shard:
         handlers.hear(said.Changes, self._apply_batch)
         handlers.hear(StationNews, stations.take)
         handlers.hear(said.Reported, self._reported)
+        handlers.hear(said.StillHeld, self._deeds.tell_of_ends)
         handlers.hear(msg.StationReport, self.reports.take)
         handlers.serve(Call, self._answer)
         handlers.serve(said.AskAccount, self._account)

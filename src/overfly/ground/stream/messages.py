@@ -17,6 +17,7 @@ from overfly.ground.stream.changes import AnyChange, EvidenceRecalled
 from overfly.ground.stream.requests import QUEUED_WALL_S, Answered, Outcome, Request, Verdict
 from overfly.ground.stream.telemetry import Divided
 from overfly.model.codec import Extensible, Message
+from overfly.model.identity import JobId
 from overfly.model.jobs.history import JobHistory
 from overfly.model.jobs.job import JobRecord
 from overfly.model.jobs.plan import Plan, PlanRequest, Progress
@@ -106,15 +107,12 @@ class SaveEnd(Request[Verdict], frozen=True):
 
 class MarkLogged(Request[None], frozen=True):
     key: str
-    told_s: dict[str, float]
-    """When word of the job's end is due at each satellite."""
 
 
 class Close(Request[Verdict], frozen=True):
     """Asks for an ended job's plan to be released. The verdict is no if that has met a bug."""
 
     key: str
-    told_s: dict[str, float]
 
 
 class Log(Request[Done], frozen=True):
@@ -247,6 +245,14 @@ class Reported(Message, frozen=True):
     encoded: tuple[bytes, ...]
 
 
+class StillHeld(Message, frozen=True):
+    """Says that a satellite's telemetry of `at_s` lists these jobs of the shard, whose ends have been logged."""
+
+    satellite: str
+    at_s: float
+    jobs: tuple[JobId, ...]
+
+
 class NodeChanged(Message, frozen=True):
     node: str
 
@@ -333,6 +339,7 @@ ToShard = (
     | Begin
     | Changes
     | Reported
+    | StillHeld
     | msg.StationReport
     | admission.ToShard
     | NodeChanged

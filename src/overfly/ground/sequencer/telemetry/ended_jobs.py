@@ -1,14 +1,20 @@
-"""Answers the nodes' reports on jobs that are not under way, by what the records say of those."""
+"""Answers the nodes' reports on jobs that are not under way.
+
+A job that this leader has lately seen to its end is left to its shard. For any other, the records are read.
+"""
 
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import partial
+from operator import attrgetter
 
 from overfly.ground.network import messages as msg
 from overfly.ground.records.strays import Strays
 from overfly.ground.sequencer.fence import OrderFence
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.live_jobs import LiveJobs
+from overfly.ground.sequencer.sharding.shards import Shards
 from overfly.ground.site_parts import SiteParts
+from overfly.ground.stream.messages import StillHeld
 from overfly.ground.stream.telemetry import with_one_report
 from overfly.ground.turns import Lookups
 from overfly.ground.uplink import Uplinks
@@ -22,13 +28,14 @@ class EndedJobs:
         self,
         site: SiteParts,
         state: FleetKeeper,
+        shards: Shards,
         jobs: LiveJobs,
         uplinks: Uplinks,
         fence: OrderFence,
         is_being_submitted: Callable[[str], bool],
     ) -> None:
         self._fleet, self._registry, self._state = site.fleet, site.registry, state
-        self._jobs, self._uplinks, self._fence = jobs, uplinks, fence
+        self._shards, self._jobs, self._uplinks, self._fence = shards, jobs, uplinks, fence
         self._strays = Strays(site.host, site.fleet.sites, site.registry.archive, is_being_submitted)
         self._lookups = Lookups()
 
@@ -38,7 +45,13 @@ class EndedJobs:
     def held_by_satellite(self, telemetry: Telemetry, strays: Iterable[str], reports: _Encoded) -> None:
         """`strays` are the closed jobs that the satellite holds without a reservation."""
         node, keys = telemetry.node, dict.fromkeys((*strays, *(key for key, _ in reports)))
-        if untold := [key for key in keys if not self._uplinks.end_is_on_its_way(node, key, telemetry.at_s)]:
+        ends = {key: job for key in keys if (job := self._jobs.announced.get(key))}
+        for owner, jobs in self._shards.divide(ends.values(), attrgetter("key")).items():
+            owner.send(StillHeld(node, telemetry.at_s, tuple(jobs)))
+        others = (key for key in keys if key not in ends)
+        if untold := [
+            key for key in others if not self._uplinks.end_is_on_its_way(node, key, telemetry.at_s)
+        ]:
             self._look_up(node, partial(self._tell_satellite_if_ended, node, untold, reports))
 
     def _look_up(self, node: str, work: Callable[[], Awaitable[None]]) -> None:

@@ -15,6 +15,7 @@ from overfly.model.fleets.almanac import FleetVersion
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.future import Future
 from overfly.model.jobs.job import CAPTURE
+from overfly.model.jobs.packed import unpacked
 from overfly.model.jobs.plan import InTheWay, PlanRequest, Proposal, Reservations
 from overfly.model.operations.cloud_forecast import CloudForecast
 from overfly.simulation.machine import Machine
@@ -73,6 +74,7 @@ class SimulatedPlanners:
         self._replicas.change(Change(self._machine.name, (), forecast=forecast))
 
     def plan(self, request: PlanRequest) -> Future[Proposal]:
+        request = unpacked(request)
         collect = self._replicas.start(self._machine.name, request)
         future: Future[Proposal] = Future()
 

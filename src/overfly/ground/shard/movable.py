@@ -14,6 +14,7 @@ from overfly.ground.records.schema import MAX_MOVED_BYTES, encode
 from overfly.ground.stream import messages as said
 from overfly.ground.stream.link import Handlers
 from overfly.ground.stream.requests import Verdict
+from overfly.model.jobs.packed import packed
 
 T = TypeVar("T")
 
@@ -34,7 +35,7 @@ class MovableJobs:
     async def _requests(self, asked: said.AskMoves) -> said.Requests:
         movable = filter(None, map(self._may_move, asked.keys))
         requests = (self._ask(job, lambda job: job.move_request(asked.from_s)) for job in movable)
-        return said.Requests(tuple(request for request in requests if request))
+        return said.Requests(tuple(packed(request) for request in requests if request))
 
     async def _hold(self, asked: said.Hold) -> Verdict:
         """Hold the jobs if all can take their plans now, and be saved in one write with the others."""

@@ -30,6 +30,7 @@ from overfly.ground.uplink import CommandRouter
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.jobs.job import JobRecord
+from overfly.model.jobs.packed import packed
 from overfly.model.jobs.sources import NO_NEED, NeedChanged, SourcesChanged
 from overfly.model.messaging.messages import Report, Telemetry
 from overfly.model.ports import ShardHost
@@ -271,9 +272,8 @@ class JobRunner:
         return self.link.ask(said.PlanRepair(key, asked.terms.by_s, asked.is_trial, may_overbook, need))
 
     async def _plan_request(self, asked: said.AskRepair) -> said.Requests:
-        return said.Requests(
-            (self.controllers[asked.key].plan_request(self._repairs[asked.key], asked.from_s),)
-        )
+        request = self.controllers[asked.key].plan_request(self._repairs[asked.key], asked.from_s)
+        return said.Requests((packed(request),))
 
     def _move(self, word: said.Move) -> None:
         for plan in word.plans:

@@ -420,6 +420,13 @@ class Progress(Extensible, frozen=True):
     """The latest version of the fleet that this allows for."""
 
 
+class PackedProgress(Extensible, frozen=True):
+    """A `Progress` on its way to a planner worker: see `packed.py`."""
+
+    encoded: bytes
+    delivery_s: float
+
+
 class FlightState(Extensible, frozen=True):
     """What the satellites have done that bears on their turns and batteries: see `resources/flight.py`."""
 
@@ -518,6 +525,12 @@ class PlanRequest(Extensible, frozen=True):
     """The jobs whose products this one reads, by their keys."""
     repair_span_s: tuple[float, float] = (0, math.inf)
     """From when and until when the plan must leave `repair_share`."""
+    packed: PackedProgress | None = None
+    """It stands for `progress` in the sequencer."""
+
+    @property
+    def is_repair(self) -> bool:
+        return self.progress is not None or self.packed is not None
 
     @property
     def present_s(self) -> float:
@@ -531,7 +544,8 @@ class PlanRequest(Extensible, frozen=True):
     @property
     def to_beat_s(self) -> float:
         """When the job's plan delivers, if that works and a sooner one is sought. Otherwise any plan is a gain."""
-        return self.progress.plan.delivery_s if self.progress and self.aim == "improve" else math.inf
+        old = self.progress.plan if self.progress else self.packed
+        return old.delivery_s if old and self.aim == "improve" else math.inf
 
 
 class Proposal(Extensible, frozen=True):

@@ -36,6 +36,7 @@ from overfly.model.events.jobs import Planned
 from overfly.model.events.sites import PlannerDied, PlannerFrozen, PlannerHung
 from overfly.model.fleets.almanac import FleetVersion
 from overfly.model.future import Future
+from overfly.model.jobs.packed import unpacked
 from overfly.model.jobs.plan import PlanRequest, Proposal, Reservations
 from overfly.model.jobs.refusals import Obstacle, Refusal
 from overfly.model.operations.cloud_forecast import CloudForecast
@@ -140,7 +141,7 @@ def _work(planner: Proposer, connection: socket.socket) -> None:
         else:
             began = time.perf_counter()
             try:
-                proposal = planner.propose(codec.decode(command.request, PlanRequest))
+                proposal = planner.propose(unpacked(codec.decode(command.request, PlanRequest)))
             except Exception:
                 site.send(Raised())
                 raise
@@ -290,7 +291,7 @@ class PlannerPool:
         self.update(self, Apply(change))
 
     def plan(self, request: PlanRequest) -> Future[Proposal]:
-        key, is_repair = request.job.key, request.progress is not None
+        key, is_repair = request.job.key, request.is_repair
         rank = 0 if is_repair else 1 if request.job.priority == "urgent" else 2
         if request.aim == "improve" and (request.moves or request.regroup is not None):
             rank = 3  # Nobody waits for an exchange.

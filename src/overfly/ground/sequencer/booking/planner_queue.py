@@ -185,7 +185,7 @@ class PlannerQueue:
                 turn, make_request, asked_s + slack * self._lead.lead_s(kind, planning_s)
             )
             flight = self._committer.flight
-            keeps_slack = host.is_in_cluster and flight.limits.batteries and request.progress is None
+            keeps_slack = host.is_in_cluster and flight.limits.batteries and not request.is_repair
             request = replace(
                 request,
                 lost=lost,

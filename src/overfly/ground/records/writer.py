@@ -28,14 +28,12 @@ from overfly.ground.records.schema import (
     VACATING,
     LiveJob,
     encode,
-    pack,
     revision_of,
 )
 from overfly.model.calls.audit_log import TOPICS, Act, AnyEntry, count_in, count_key, records_of
 from overfly.model.calls.principal import TOKENS
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future, spawn
-from overfly.model.jobs.history import JobHistory
 from overfly.model.jobs.job import JobRecord
 from overfly.model.jobs.plan import Reservations
 from overfly.model.ports import Entry, Records
@@ -126,15 +124,18 @@ class FencedWriter:
         await self._write(_Write(put, expect=absent, tokens_revision=tokens_revision))
 
     async def end(
-        self, history: JobHistory, earliest_due_s: float, act: Act | None = None, delete: tuple[str, ...] = ()
+        self,
+        record: JobRecord,
+        history: bytes,
+        earliest_due_s: float,
+        act: Act | None = None,
+        delete: tuple[str, ...] = (),
     ) -> None:
-        """Write a job's final record and its history, and the entry in the audit trail if somebody's `act` ended it."""
-        key = history.record.key
-        put = {JOB + key: encode(history.record), HISTORY + key: pack(history)} | (
-            self._entry(act) if act else {}
-        )
+        """Write a job's final record, its packed history, and the audit trail's entry if an `act` ended it."""
+        key = record.key
+        put = {JOB + key: encode(record), HISTORY + key: history} | (self._entry(act) if act else {})
         await self._write(
-            _Write(put | {UNLOGGED + key: encode(earliest_due_s)} if history.record.delivery else put, delete)
+            _Write(put | {UNLOGGED + key: encode(earliest_due_s)} if record.delivery else put, delete)
         )
 
     async def mark_logged(self, key: str) -> None:

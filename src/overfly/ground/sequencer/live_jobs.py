@@ -240,7 +240,7 @@ class LiveJobs:
                 self.sources.changed(record)
 
     async def _save_end(self, asked: said.SaveEnd) -> Verdict:
-        record, act = asked.history.record, None
+        record, act = asked.record, None
         if record.status == "cancelled":
             whose = f"the job of {record.owner}" if record.owner else ""
             act = Act(self._state.now_s, asked.cancelled_by, "job_cancelled", record.key, whose)
@@ -249,12 +249,13 @@ class LiveJobs:
             await self._confirmations.bear_out(record, asked.sites, owner) and owner.is_open
         ):
             return Verdict(False)
-        unneeded = self.sources.unneeded_after(asked.history.job)
-        await self._writer.end(asked.history, asked.earliest_due_s, act, unneeded)
-        self.saved[record.key].record = record
+        job = self.saved[record.key]
+        unneeded = self.sources.unneeded_after(job.live.job)
+        await self._writer.end(record, asked.history, asked.earliest_due_s, act, unneeded)
+        job.record = record
         self.sources.changed(record)
         self.usage.discount(record.key)
-        self._state.publish(Slipped(record, asked.history.revisions))
+        self._state.publish(Slipped(record, job.live.revisions))
         return Verdict(True)
 
     def _announced(self, key: str) -> SavedJob:

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from overfly.ground.bugs import Bug
 from overfly.ground.estimation.fleet_state import FleetState
-from overfly.ground.records.schema import LiveJob
+from overfly.ground.records.schema import LiveJob, pack
 from overfly.ground.records.writer import Deposed, FencedWriter
 from overfly.ground.repeats import end_event
 from overfly.ground.sequencer.booking.committer import Committer
@@ -45,7 +45,8 @@ class Unfollowed:
             await self._sleep_until(overdue_s)
             record = replace(record, status="failed", reason=bug.reason, ended_s=self._host.now())
             history = JobHistory(record, live.job if live else Job(key, ()), (), (), ())
-            await self._writer.end(history, record.due_s, delete=self._sources.unneeded_after(history.job))
+            unneeded = self._sources.unneeded_after(history.job)
+            await self._writer.end(record, pack(history), record.due_s, delete=unneeded)
             self._sources.changed(record)
         self._host.log(end_event(record))
         await self._writer.mark_logged(key)

@@ -17,7 +17,7 @@ from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs import actions as act
 from overfly.ground.jobs import events
 from overfly.ground.jobs.controller import JobController, State
-from overfly.ground.records.schema import LiveJob
+from overfly.ground.records.schema import LiveJob, pack
 from overfly.ground.shard.deeds import Deed, Deeds
 from overfly.ground.shard.dependents import Dependents
 from overfly.ground.shard.movable import MovableJobs
@@ -310,7 +310,7 @@ class JobRunner:
         record = controller.record
         if isinstance(action, act.SaveEnd):
             record, by = action.history.record, self._cancelled_by.get(record.key, "")
-            save = said.SaveEnd(action.history, action.earliest_due_s, by, action.sites)
+            save = said.SaveEnd(record, pack(action.history), action.earliest_due_s, by, action.sites)
             if not (await self.link.ask(save)).is_yes:
                 return self.handle(controller, events.Unconfirmed())
         else:

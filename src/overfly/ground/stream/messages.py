@@ -18,7 +18,6 @@ from overfly.ground.stream.requests import QUEUED_WALL_S, Answered, Outcome, Req
 from overfly.ground.stream.telemetry import Divided
 from overfly.model.codec import Extensible, Message
 from overfly.model.identity import JobId
-from overfly.model.jobs.history import JobHistory
 from overfly.model.jobs.job import JobRecord
 from overfly.model.jobs.plan import Plan, PlanRequest, Progress
 from overfly.model.jobs.sources import NO_NEED, Need, NeedChanged, SourcesChanged
@@ -98,7 +97,9 @@ class Save(Request[None], frozen=True):
 class SaveEnd(Request[Verdict], frozen=True):
     """Asks for a job's end to be written. The verdict is no if `sites` do not bear it out."""
 
-    history: JobHistory
+    record: JobRecord
+    history: bytes
+    """It is packed as for the records."""
     earliest_due_s: float
     cancelled_by: str
     sites: tuple[str, ...]

@@ -86,7 +86,7 @@ class PerformanceEstimator(Extensible):
 def _add(moments: dict[str, Moments], name: str, value: float, memory: int) -> None:
     value = min(max(value, _LEAST_MEAN), MOST_FACTOR)
     for key in (name, _ALL):
-        moments.setdefault(key, Moments()).add(value, memory)
+        (moments.get(key) or moments.setdefault(key, Moments())).add(value, memory)
 
 
 def _factor(moments: dict[str, Moments], name: str) -> Factor:

@@ -9,6 +9,8 @@ distribution, and needs no setting for a fleet or a rate of faults.
 """
 
 import math
+from array import array
+from functools import cached_property
 
 import numpy as np
 
@@ -34,7 +36,7 @@ class _Slip(Extensible, frozen=True, array_like=True):
     slip_s: int
 
 
-class Slips(Extensible):
+class Slips(Extensible, dict=True):
     """The slips of the latest plans whose jobs have ended, oldest first. It is saved in the records as it is."""
 
     first: list[_Slip] = []
@@ -45,24 +47,32 @@ class Slips(Extensible):
         if record.ended_s is None or record.status == "cancelled":
             return
         for revision in revisions:
-            slips, ahead_s = self._of_its_kind(revision), _ahead_s(revision, record.start_s)
+            (slips, columns), ahead_s = self._of_its_kind(revision), _ahead_s(revision, record.start_s)
             slip_s = record.ended_s - revision.expected_s - _HANDOVER_S if record.delivery else math.inf
-            slips.append(_Slip(ahead_s, math.ceil(min(max(slip_s, 0), _LARGEST * ahead_s))))
-            del slips[:-_KEPT]
+            slips.append(slip := _Slip(ahead_s, math.ceil(min(max(slip_s, 0), _LARGEST * ahead_s))))
+            columns.extend((slip.ahead_s, slip.slip_s))
+            del slips[:-_KEPT], columns[: -2 * _KEPT]
 
     def likely_by_s(self, revision: Revision, start_s: float) -> float:
         """Return the time by which a job that starts at `start_s` is delivered nine times in ten, under this plan."""
-        slips, ahead_s = self._of_its_kind(revision), _ahead_s(revision, start_s)
+        (slips, columns), ahead_s = self._of_its_kind(revision), _ahead_s(revision, start_s)
         count = max(int(_NEAREST_SHARE * len(slips)), _LEAST_NEAREST)
-        gaps_s = abs(np.array([slip.ahead_s for slip in slips]) - ahead_s)
-        nearest = map(slips.__getitem__, gaps_s.argsort(kind="stable")[:count].tolist())
-        shares = sorted(slip.slip_s / slip.ahead_s for slip in nearest)
+        aheads_s, slips_s = np.array(columns).reshape(-1, 2).T
+        nearest = abs(aheads_s - ahead_s).argsort(kind="stable")[:count]
+        shares = np.sort(slips_s[nearest] / aheads_s[nearest]).tolist()
         rank = math.ceil(MET_SHARE * (len(shares) + 1))
         share = shares[rank - 1] if rank <= len(shares) else max([_FIRST_GUESS, *shares])
         return float(math.ceil(revision.expected_s + _HANDOVER_S + share * ahead_s))
 
-    def _of_its_kind(self, revision: Revision) -> list[_Slip]:
-        return self.first if revision.cause == "admitted" else self.later
+    def _of_its_kind(self, revision: Revision) -> tuple[list[_Slip], "array[int]"]:
+        first, later = self._columns
+        return (self.first, first) if revision.cause == "admitted" else (self.later, later)
+
+    @cached_property
+    def _columns(self) -> list["array[int]"]:
+        """The numbers of `first` and of `later` in a row each, which NumPy reads without a look at each slip."""
+        kinds = self.first, self.later
+        return [array("q", (it for slip in slips for it in (slip.ahead_s, slip.slip_s))) for slips in kinds]
 
 
 def _ahead_s(revision: Revision, start_s: float) -> int:

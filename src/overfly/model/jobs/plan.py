@@ -357,19 +357,17 @@ class Plan(Extensible, frozen=True, dict=True):
         uses += [(way.station, sent_s, way.route[0].end_s) for way in self.command_routes.values()]
         uses += [(booked.station, booked.added_s, booked.end_s) for booked in self.booked_passes()]
         ways = [(s.source, s.route) for s in self.transfers]
-        for first, route in (
-            *ways,
-            *((command.station, command.route) for command in self.command_routes.values()),
-        ):
-            sender = first
+        ways += [(command.station, command.route) for command in self.command_routes.values()]
+        for sender, route in ways:
             for hop in route:
-                uses += [(sender, hop.opens_s, hop.end_s), (hop.to, hop.opens_s, hop.end_s)]
-                sender = hop.to
-        spans: dict[str, tuple[int, int]] = {}
+                uses += (sender, hop.opens_s, hop.end_s), (sender := hop.to, hop.opens_s, hop.end_s)
+        firsts_s, lasts_s = dict[str, float](), dict[str, float]()
         for node, from_s, until_s in uses:
-            least_s, most_s = spans.get(node, (from_s, until_s))
-            spans[node] = math.floor(min(least_s, from_s)), math.ceil(max(most_s, until_s))
-        return spans
+            if from_s < firsts_s.get(node, math.inf):
+                firsts_s[node] = from_s
+            if until_s > lasts_s.get(node, -math.inf):
+                lasts_s[node] = until_s
+        return {node: (math.floor(from_s), math.ceil(lasts_s[node])) for node, from_s in firsts_s.items()}
 
 
 class PlanChange(Struct, frozen=True):

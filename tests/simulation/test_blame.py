@@ -43,7 +43,7 @@ def test_a_repair_keeps_clear_of_the_relay_whose_silence_set_it_off(
     lost = Detour(transfer.output, 0, "ground", transfer.issued_s, now_s, None, (relay, source))
     report = Report("a", 1, False, (), (), (), (), (lost,), ())
     stage.downlink(Telemetry(source, 0, now_s, (report,), (MissedContact(relay, now_s),)))
-    assert requests[-1].progress is not None
+    assert requests[-1].is_repair
     assert relay in requests[-1].avoid
 
 

@@ -13,7 +13,7 @@ from overfly.ground.stream.messages import LetGo, NodeChanged, ToSequencer, ToSh
 from overfly.model.codec import Message, UnknownKind
 from overfly.runtime.clock import MissionClock
 from overfly.runtime.node.shard_messages import Ping
-from overfly.runtime.node.shard_stream import ShardStream
+from overfly.runtime.node.shard_stream import BURST, ShardStream
 from overfly.runtime.node.terrestrial import insisting
 
 
@@ -65,6 +65,27 @@ def test_the_messages_of_one_turn_take_one_write_and_keep_their_order(tmp_path: 
                 site.send(message)
             await asyncio.sleep(0)
         assert [await heard.get() for _ in sent] == sent and shard.batches == 2
+        site.close()
+        await running
+
+    asyncio.run(carry())
+
+
+def test_a_busy_stream_gathers_the_messages_of_many_turns(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("overfly.security.leaky_bucket.time", Mock(monotonic=lambda: 0))
+    clock, heard = MissionClock.create(tmp_path / "clock", 1, 0), asyncio.Queue[Message]()
+    site, shard = ShardStream(clock, ToSequencer), ShardStream(clock, ToShard)
+    sent = [NodeChanged(f"a-{number}") for number in range(100)]
+
+    async def carry() -> None:
+        near, far = [await asyncio.open_unix_connection(sock=end) for end in socket.socketpair()]
+        running = asyncio.gather(site.run(near, print), shard.run(far, heard.put_nowait))
+        for message in sent:
+            site.send(message)
+            await asyncio.sleep(0)
+        assert [await heard.get() for _ in sent] == sent and BURST <= shard.batches < len(sent) / 4
         site.close()
         await running
 

@@ -142,7 +142,7 @@ def test_a_restore_learns_of_later_removals_from_the_logs(tmp_path: Path) -> Non
     left = log(
         tmp_path / "lost",
         {"event": "product_deleted", "job": "recent", "era": 0},
-        {"event": "expired", "products_s": 6, "jobs_s": 0, "era": 0},
+        {"event": "expired", "products_s": 6, "jobs_s": 0, "era": 0, "spared": []},
     )
     backup = take_backup(Api(), tmp_path / "backup")
     assert fates(backup, tmp_path / "data", left, "archived", "recent") == ["expired", "deleted"]
@@ -185,6 +185,12 @@ def test_a_log_that_does_not_say_what_was_spared_leaves_that_to_the_disks(tmp_pa
     assert fates(backup, tmp_path / "data", left, "archived", "recent") == [None, "expired"]
 
 
+@pytest.mark.parametrize("spared", [{}, {"spared": ["archived"]}], ids=["of 0.4.0", "of today"])
+def test_a_restore_with_logs_alone_keeps_a_spared_product(tmp_path: Path, spared: dict[str, object]) -> None:
+    left = log(tmp_path / "logs", {"event": "expired", "products_s": 6, "jobs_s": 0, "era": 0} | spared)
+    assert fates(take_backup(Api(), tmp_path / "backup"), tmp_path / "data", left, "archived") == [None]
+
+
 def test_an_increment_has_a_spared_product_that_had_expired_in_another_copy(tmp_path: Path) -> None:
     take_backup(Removing(horizon_s=6), tmp_path / "0")
     take_backup(Sparing(), tmp_path / "1", after=tmp_path / "0")
@@ -208,7 +214,7 @@ def test_reclaim_gives_no_product_that_a_sites_folder_shows_removed(tmp_path: Pa
 
 
 def test_an_earlier_eras_horizon_expires_its_own_products_and_no_later_one(tmp_path: Path) -> None:
-    log(tmp_path / "first", {"event": "expired", "products_s": 100, "jobs_s": 100, "era": 0})
+    log(tmp_path / "first", {"event": "expired", "products_s": 100, "jobs_s": 100, "era": 0, "spared": []})
     old, new = replace(delivered("old"), ended_s=50), delivered("new", era=1)
     site(tmp_path / "first/site", recent=[old], products=[old])
     site(tmp_path / "second/site", recent=[new], products=[new])

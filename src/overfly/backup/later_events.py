@@ -51,7 +51,8 @@ class _Expiry(Struct, frozen=True):
     era: Era
     products_s: float
     jobs_s: float
-    spared: frozenset[str] | None = None
+    spared: frozenset[str]
+    """Release 0.4.0 did not log these. Any product may be among them, so its events show none to have expired."""
 
 
 class Logged(NamedTuple):
@@ -64,19 +65,15 @@ class Logged(NamedTuple):
     deleted: list[tuple[Path, JobId]]
     """Each job whose product was deleted, with the log that says so."""
     horizons: list[tuple[Path, Era, Horizon]]
-    times_passed: list[tuple[Path, Era, Horizon]]
-    """The horizons whose events do not say what they have spared."""
 
 
 def read_logs(logs: Iterable[Path]) -> Logged:
     latest, last_s, names = dict[str, tuple[_JobEvent, Path]](), 0.0, set[tuple[Path, str]]()
     deleted, horizons = list[tuple[Path, JobId]](), list[tuple[Path, Era, Horizon]]()
-    times_passed = list[tuple[Path, Era, Horizon]]()
     for log in logs:
         lines = _lines_of(log)
         for it in _events(lines, b'"expired"', _Expiry):
-            horizon = Horizon(it.products_s, it.jobs_s, it.spared or frozenset())
-            (times_passed if it.spared is None else horizons).append((log, it.era, horizon))
+            horizons.append((log, it.era, Horizon(it.products_s, it.jobs_s, it.spared)))
         names.update((log, start.fleet_id) for start in _events(lines, b'"fleet_id"', _Start))
         for event in _events(lines, b'"job"', _JobEvent):
             if event.event == "product_deleted":
@@ -87,7 +84,7 @@ def read_logs(logs: Iterable[Path]) -> Logged:
             if event.job not in latest or _rank(event) > _rank(latest[event.job][0]):
                 latest[event.job] = event, log
     mentions = [_mention(event, log) for event, log in latest.values()]
-    return Logged(mentions, last_s, names, deleted, horizons, times_passed)
+    return Logged(mentions, last_s, names, deleted, horizons)
 
 
 def _rank(event: _JobEvent) -> tuple[bool, Era, float, bool, float]:

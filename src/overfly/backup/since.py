@@ -51,7 +51,7 @@ class Since:
         backup, data = self._backup, self._data
         recent = (job.history for job in backup.recent_jobs() if not job.history.record.ended)
         under_way = [Mention.of_record(backup.folder, history.record, pack(history)) for history in recent]
-        logged, logged_s, names, deleted, horizons, times_passed = read_logs(left.logs)
+        logged, logged_s, names, deleted, horizons = read_logs(left.logs)
         for log, name in names:
             disks.kinship.note(self._homes[log], [("name", name)])
         taken_s = backup.manifest.mission_s
@@ -62,10 +62,6 @@ class Since:
         mentions = chain(disks.mentions(fleet), under_way, logged, only_products)
         self._news = news_in(self._noted(mentions, disks.kinship), self._saved, backup.manifest.era)
         self._note_removals(deleted, (*disks.horizons, *horizons))
-        self._note_removals(
-            (),
-            ((log, era, replace(it, spared=self._horizon_of(era).spared)) for log, era, it in times_passed),
-        )
         kin = disks.kinship.kin_of(backup, left.vouched)
         self._refuse_strangers(kin, {self._homes[log] for log, _ in names})
         self.later = later_records(backup, (it for it in disks.records if it.folder in kin))

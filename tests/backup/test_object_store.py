@@ -6,14 +6,16 @@ from pathlib import Path
 
 import pytest
 import tomli_w
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
+from overfly.backup import stored
 from overfly.backup.lost_folders import find_leftovers
 from overfly.ground.products.known_stores import StoreRecord
 from overfly.ground.products.objects import NO_OWNER, name_of
 from overfly.ground.records.schema import STORES
 from overfly.model import codec
 from overfly.model.errors import InputError
+from overfly.model.jobs.receipt import RECEIPTS, Receipt
 from overfly.runtime.node.disk import SqliteDisk
 from tests.backup import test_since_the_backup
 from tests.backup.test_backups import product_of
@@ -72,3 +74,32 @@ def test_a_store_that_is_lost_for_good_can_be_given_up(tmp_path: Path, server: P
     (again := tmp_path / "again").mkdir()
     fleet = NewFleet(again, find_leftovers(disks=disks, lost_stores=[server.settings.url]))
     assert fleet.jobs["later"].status == "failed"
+
+
+def test_a_store_that_only_a_receipt_names_is_not_passed_over(tmp_path: Path, server: PlainServer) -> None:
+    old, delivery, disks = "http://127.0.0.1:2/old", delivered("later").delivery, [tmp_path / "lost"]
+    with closing(SqliteDisk(tmp_path / "lost/one")) as disk:
+        disk.put(RECEIPTS, "later", codec.encode(Receipt(delivery, old, "theirs", (), ())), b"")
+        disk.sync()
+    with pytest.raises(InputError, match=f"--lost-store {old}"):
+        NewFleet(tmp_path, find_leftovers(disks=disks))
+    (without := tmp_path / "without").mkdir()
+    assert NewFleet(without, find_leftovers(disks=disks, lost_stores=[old])).jobs["later"].status == "failed"
+    server.objects[name_of("theirs", "later", delivery, 0)] = product_of("later")
+    (copied := tmp_path / "copied").mkdir()
+    assert NewFleet(copied, find_leftovers(disks=disks)).product("later") == product_of("later")
+
+
+def test_an_old_store_is_not_asked_for_what_the_fleet_file_s_has(
+    tmp_path: Path, server: PlainServer, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    old, asked, save = replace(server.settings, bucket="old"), list[str](), stored._save_from
+    monkeypatch.setattr(stored, "_save_from", lambda it, *more: asked.append(it.url) or save(it, *more))
+    site(
+        tmp_path / "lost/two",
+        recent=[delivered("later")],
+        also={STORES: codec.encode(StoreRecord().with_filled(old))},
+    )
+    server.objects[name_of("theirs", "later", delivered("later").delivery, 0)] = product_of("later")
+    NewFleet(tmp_path, find_leftovers(disks=[tmp_path / "lost"]))
+    assert asked == [server.settings.url]

@@ -4,7 +4,7 @@ A product stays removed if the backup, or any of those disks or logs, shows that
 A horizon covers no job of a later era, whose clock may have passed the same mission times again.
 """
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import suppress
 from functools import reduce
 from itertools import chain
@@ -26,6 +26,7 @@ from overfly.ground.records.carrying_over import bare_record, carried_over, is_o
 from overfly.ground.records.schema import pack
 from overfly.model.errors import InputError
 from overfly.model.fleets.fleet import Fleet
+from overfly.model.fleets.product_store import ProductStoreSettings
 from overfly.model.identity import FIRST_ERA, Era, JobId
 from overfly.model.jobs.expiry import DELETED, EXPIRED, Horizon
 from overfly.model.jobs.history import JobHistory
@@ -66,11 +67,11 @@ class Since:
         self._refuse_strangers(kin, {self._homes[log] for log, _ in names})
         self.later = later_records(backup, (it for it in disks.records if it.folder in kin))
         filled = (its for copy in self.later.copies for its in filled_stores(copy.records))
-        stores = filter(None, (fleet.settings.product_store, *filled)) if left.restores_endings else ()
-        self._stores = {
-            store.url: store for store in reversed(list(stores)) if store.url not in left.lost_stores
-        }
-        """The object stores that may have a product, by URL. Of two tables for one store, the fleet file's counts."""
+        self._stores: dict[str, ProductStoreSettings] = {}
+        """The object stores that may have a product, by URL. The fleet file's table counts, and is asked first."""
+        for store in filter(None, (fleet.settings.product_store, *filled)) if left.restores_endings else ():
+            if store.url not in left.lost_stores:
+                self._stores.setdefault(store.url, store)
         records = [mention.record for mentions in self._news.values() for mention in mentions]
         self._products: dict[JobId, list[Delivery]] = {}
         self._files: dict[str, str] = {}
@@ -87,6 +88,8 @@ class Since:
                 continue
             if self._has(delivery) or self._copy(disks, key, delivery):
                 self._products.setdefault(JobId(key, delivery.era), []).append(delivery)
+        if left.restores_endings:
+            self._refuse_unasked_stores(disks, left.lost_stores)
         self._files.update(disks.save_unclaimed(self._products.keys() | self._removed, data))
         self.keys = self._news.keys()
         """The keys whose jobs are to come from `jobs`, and not from the backup."""
@@ -158,6 +161,17 @@ class Since:
                 "one fleet, so nothing was restored. Leave out what is another fleet's. If you are sure that a folder "
                 "is this fleet's, say so with --same-fleet FOLDER"
             )
+
+    def _refuse_unasked_stores(self, disks: Survivors, lost: Collection[str]) -> None:
+        """Raise `InputError` if a product that was not found was left to a store for which nothing gives the table."""
+        for key, delivery in chain.from_iterable(products.items() for products in disks.uploaded.values()):
+            url = min(disks.store_urls[delivery.sha256].difference(self._stores, lost), default=None)
+            if url and JobId(key, delivery.era) not in self._removed and not self._has(delivery):
+                raise InputError(
+                    f"the product of {key!r} may be only in the object store {url}, so nothing was restored. "
+                    "Give that store in the fleet file's [overfly.product_store], or copy its objects under their "
+                    f"names into the store that is given there. If it is gone for good, give --lost-store {url}"
+                )
 
     def jobs(self, now_s: float) -> Iterator[JobHistory]:
         """Yield each job that the backup does not show ended, as the new era has it, and note its key."""

@@ -27,12 +27,13 @@ from overfly.ground.records.archive import Segment, segment_in, summaries_in
 from overfly.ground.records.carrying_over import jobs_in
 from overfly.ground.records.reaper import horizon_in
 from overfly.ground.records.schema import HEAD, SEGMENT, TOMBSTONE, decode_record, head_of, pack
+from overfly.model import codec
 from overfly.model.errors import InputError
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.identity import Era, JobId
 from overfly.model.jobs.job import Delivery
 from overfly.model.jobs.plan import Output
-from overfly.model.jobs.receipt import RECEIPTS, receipted
+from overfly.model.jobs.receipt import RECEIPTS, Receipt, receipted
 from overfly.model.ports import DAMAGE, Entry
 from overfly.runtime.etcd.checksums import ReadError
 from overfly.runtime.etcd.owner import OWNER, read_owner
@@ -54,8 +55,13 @@ class Survivors:
         """The products of which each folder has anything, by key."""
         self.uploaded = {folder: receipted(self._labels(folder, RECEIPTS)) for folder in nodes}
         """The products that each folder has left to an object store."""
+        self.store_urls = defaultdict[str, set[str]](set)
+        """The stores in which the folders have last found each of those products, by its checksum."""
+        for _, label in chain.from_iterable(self._labels(folder, RECEIPTS) for folder in nodes):
+            receipt = codec.decode(label, Receipt)
+            self.store_urls[receipt.delivery.sha256].add(receipt.url)
         self.owners = sorted({owner for at in nodes for owner in owners_in(partial(self._labels, at))})
-        """The folders in that store which these disks name as their fleet's."""
+        """The folders in the stores which these disks name as their fleet's."""
         self.records: list[RecordsCopy] = []
         """The copies of the records that have been read, the newest first."""
         self.horizons = [(folder, *horizon_in(partial(self._labels, folder))) for folder in nodes]

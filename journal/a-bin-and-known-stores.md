@@ -37,3 +37,5 @@ A place no longer depends on the boot or the device, so a reboot needs nobody. I
 **What it costs.** After a store is added or changed, and once after the upgrade, no room is freed and nothing is deleted until every site has read from the store. The sites need the old store's keys until they are done with it.
 
 **A wrong guess.** The first check of the hosts' edits refused any difference, also in a file on which no host could start. Tests of older bundles showed that this blocks the repair of a damaged bundle. Such a file is now put aside in `earlier/`.
+
+**Later.** [A place got a second name](bugs/an-image-emptied-its-originals-bin.md), from the hardware, so an image on other machines is stopped again.

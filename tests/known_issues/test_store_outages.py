@@ -64,7 +64,7 @@ def test_the_check_accepts_what_an_outage_makes_of_a_reader(tmp_path: Path, is_t
 
 
 @known_issue_with_control(
-    "nothing tells an image from its original, if that stays stopped for the bin's whole time"
+    "nothing tells a snapshot on the same hardware from an original that is stopped for the bin's whole time"
 )
 def test_an_image_destroys_no_product_of_its_stopped_original(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_triggered: bool

@@ -36,7 +36,7 @@ def play(wall_s: float, *stages: Stage) -> None:
 def start_again(stage: Stage, moved: int = 0) -> None:
     """Restart the sites, of which the first `moved` have their data in a new place."""
     sites = stage.world.fleet.sites
-    stage.world.places = dict.fromkeys(sites[:moved], "elsewhere")
+    stage.world.places = dict.fromkeys(sites[:moved], ("elsewhere",))
     stage.strike("reboot", *sites, for_s=100)
     stage.run(900)
 
@@ -144,7 +144,7 @@ def test_all_disks_may_be_replaced_within_a_minute(tmp_path: Path, is_store_down
     until_moved(stage := staged(tmp_path))
     stage.world.bucket.is_down = is_store_down
     for site in stage.world.fleet.sites:
-        stage.world.places[site] = f"new {site}"
+        stage.world.places[site] = (f"new {site}",)
         stage.strike("dropout", site, for_s=10)
         play(LOOK_WALL_S, stage)
     stage.world.bucket.is_down = False
@@ -244,10 +244,8 @@ def test_a_store_that_takes_no_mark_for_hours_is_not_taken_for_a_rival(tmp_path:
     assert stage.all("store_failing") == []
 
 
-@pytest.mark.parametrize("behind", [0, 1])
-def test_a_mark_of_release_0_4_0_goes_on_without_an_operator(tmp_path: Path, behind: int) -> None:
-    product = until_moved(stage := staged(tmp_path))
-    mark = Mark(count=7, written_s=stage.now_s, tenure="named after a boot")
+def mark_as_release_0_4_0(stage: Stage, behind: int = 0) -> None:
+    mark = Mark(count=7, written_s=stage.now_s, tenure=json.loads(stage.world.bucket.marks[MARK])["tenure"])
     answer(stage, core(stage).host.records.commit({}, {STORE_MARK: codec.encode(mark)}, [STORES]))
     found = {
         "era": mark.era,
@@ -257,8 +255,36 @@ def test_a_mark_of_release_0_4_0_goes_on_without_an_operator(tmp_path: Path, beh
         "dispute": None,
     }
     stage.world.bucket.marks[MARK] = json.dumps(found).encode()
-    start_again(stage, moved=5)
+
+
+@pytest.mark.parametrize("behind", [0, 1])
+def test_a_mark_of_release_0_4_0_goes_on_without_an_operator(tmp_path: Path, behind: int) -> None:
+    product = until_moved(stage := staged(tmp_path))
+    mark_as_release_0_4_0(stage, behind)
+    start_again(stage)
     assert answers(stage) == {product}
+    remove(stage, "deleted")
+    play(A_BIN_WALL_S, stage)
+    assert stage.world.bucket.objects == {} and stage.all("store_failing") == []
+
+
+def test_a_copy_that_is_upgraded_before_its_stopped_original_deletes_nothing(tmp_path: Path) -> None:
+    original, copy, product = with_copy(tmp_path)
+    mark_as_release_0_4_0(copy)
+    start_again(copy, moved=5)
+    remove(copy, "deleted")
+    play(2 * A_BIN_WALL_S, copy)
+    assert is_stopped(copy, "moved or copied") and answers(original) == {product}
+
+
+def test_a_site_keeps_the_tenure_while_each_start_leaves_its_place_one_name(tmp_path: Path) -> None:
+    """It is upgraded, rebooted, given a new network card, and rebooted again."""
+    until_moved(stage := staged(tmp_path))
+    sites = stage.world.fleet.sites
+    for boot, hardware in (("", "old"), ("2", "old"), ("2", "new"), ("3", "new")):
+        stage.world.places = {site: (site + boot, site + hardware) for site in sites}
+        stage.strike("reboot", *sites, for_s=100)
+        play(2 * RENEW_WALL_S, stage)
     remove(stage, "deleted")
     play(A_BIN_WALL_S, stage)
     assert stage.world.bucket.objects == {} and stage.all("store_failing") == []

@@ -385,8 +385,8 @@ class ObjectStore(Protocol):
         """The folder in the store that is this fleet's own."""
 
     @property
-    def place(self) -> str:
-        """A name for where this site's own data lies. It outlasts a reboot, so only an image of a disk has it too."""
+    def places(self) -> tuple[str, ...]:
+        """The names of where this site's own data lies. A reboot keeps one, and a copy elsewhere has none."""
 
     def another(self, settings: ProductStoreSettings) -> "ObjectStore":
         """Return this site's connection to another store."""

@@ -32,7 +32,7 @@ class SimulatedObjectStore:
     _bucket_at: Callable[[str], Bucket]
     settings: ProductStoreSettings
     owner: str
-    place: str
+    places: tuple[str, ...]
 
     @property
     def url(self) -> str:

@@ -63,7 +63,7 @@ class World:
         self.nodes: Sequence[str] = fleet.names
         """The nodes that this process runs. The stations must all be in one process."""
         self.bucket, self.store_owner = Bucket(), "simulated"
-        self.places: dict[str, str] = {}
+        self.places: dict[str, tuple[str, ...]] = {}
         self.stores: dict[str, ProductStoreSettings | None] = {}
         """The object stores of the sites whose hosts start on an edited fleet file."""
         self.other_buckets: dict[str, Bucket] = {}
@@ -204,7 +204,7 @@ class World:
                     lambda url: self.other_buckets.get(url, self.bucket),
                     store,
                     self.store_owner,
-                    self.places.get(name, name),
+                    self.places.get(name, (name,)),
                 )
             machine.core = site_core(machine, fleet, contacts)
         elif self.fleet.is_station(name):

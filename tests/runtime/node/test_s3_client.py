@@ -1,8 +1,6 @@
 """Where the client of the object store sends its calls, and what it makes of the answers."""
 
 import asyncio
-import os
-import shutil
 from pathlib import Path
 
 import pytest
@@ -10,7 +8,7 @@ import pytest
 from overfly.aio.bridge import awaited
 from overfly.model.errors import Unavailable
 from overfly.runtime.node import object_store
-from overfly.runtime.node.object_store import S3ObjectStore, place_of
+from overfly.runtime.node.object_store import S3ObjectStore
 from tests.plain_s3 import PlainServer, plain_server
 from tests.s3 import write_keys
 
@@ -66,27 +64,6 @@ def test_an_error_tells_its_code_and_no_key(tmp_path: Path, body: str, told: str
         with pytest.raises(Unavailable, match=told) as failure:
             call(server, "get", "a")
         assert "Hush" not in str(failure.value)
-
-
-def test_a_copy_of_a_folder_has_another_place_even_under_the_same_name(tmp_path: Path) -> None:
-    (data := tmp_path / "data").mkdir()
-    place = place_of(data)
-    (data / "file").touch()
-    assert place_of(data) == place
-    shutil.copytree(aside := data.rename(tmp_path / "aside"), data)
-    assert len({place, place_of(data), place_of(aside)}) == 3
-
-
-def test_a_reboot_leaves_a_folder_its_place(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    """The kernel then states other numbers for the boot and the volume, and the device may have another."""
-    place, found = place_of(tmp_path), tmp_path.stat()
-    with monkeypatch.context() as patch:
-        patch.setattr(Path, "read_bytes", lambda _: b"another")
-        patch.setattr(
-            Path, "stat", lambda *_, **__: os.stat_result((*found[:2], found.st_dev + 1, *found[3:]))
-        )
-        after = place_of(tmp_path)
-    assert after == place
 
 
 def test_a_read_from_a_silent_server_has_its_own_timeout(

@@ -2,7 +2,7 @@
 
 A copy of a fleet's data has the same folder and the same records, so it would delete products that the original still
 has. Deletions therefore wait in `bin.py` for days of undisputed *tenure*. A site holds the tenure only in the place
-where it got it (see `ObjectStore.place`), and hands it to the other sites in its heartbeats. So the tenure outlasts
+where it got it (see `ObjectStore.places`), and hands it to the other sites in its heartbeats. So the tenure outlasts
 every restart and every new disk, as long as one site at a time keeps its place.
 
 The folder holds a *mark*, which names the tenure and counts its time. The sites renew the mark every minute: first in
@@ -45,7 +45,7 @@ FOLDERS = "owner in the object store"
 """The bucket of a disk that names its fleet's folder. The label is empty while rule 3 holds."""
 _HAS_MARK = b"has a mark"
 _TENURE = "tenure in the object store"
-"""The bucket that has the tenure, under the name of the place in which this disk holds it."""
+"""The bucket that has the tenure, under each name of the place in which this disk holds it."""
 
 _RIVAL = "another fleet has gone on from a copy of this one's data"
 _MOVED = "the fleet's data was moved or copied"
@@ -109,8 +109,10 @@ class Tenancy:
 
     def __post_init__(self) -> None:
         self._store = self._stores.own
-        self.tenure = (self._host.disk.label(_TENURE, self._store.place) or b"").decode()
+        self.tenure = ""
         """The tenure that this site holds, if any."""
+        held = dict(self._host.disk.labels(_TENURE))
+        self._hold(next((held[place].decode() for place in self._store.places if place in held), ""))
         if self._host.disk.label(FOLDERS, self._store.owner) is None:
             self._note_mark()
 
@@ -147,11 +149,8 @@ class Tenancy:
             return
         era, entry = head_of(records[0]).era, records[1]
         own = codec.decode(entry.value, Mark) if entry else Mark()
-        tenure = found.tenure if found else self.tenure or self._store.place
-        # Release 0.4.0 named places in another way, so nobody can show that they hold its tenure.
-        is_held = tenure in (self.tenure, self._store.place, *self._heard.values()) or (
-            found and not found.url
-        )
+        tenure = found.tenure if found else self.tenure or self._store.places[0]
+        is_held = tenure in (self.tenure, *self._store.places, *self._heard.values())
         if host.disk.label(FOLDERS, self._store.owner) == b"":
             await self._dispute(found, _UNMARKED)
         elif found and not found.is_known_to(own, era, self._store.url):
@@ -222,7 +221,8 @@ class Tenancy:
             self.tenure, disk = tenure, self._host.disk
             for place, _ in list(disk.labels(_TENURE)):
                 disk.delete(_TENURE, place)
-            disk.put(_TENURE, self._store.place, tenure.encode(), b"")
+            for place in self._store.places:
+                disk.put(_TENURE, place, tenure.encode(), b"")
             disk.sync()
 
     def _note_mark(self) -> None:

@@ -9,7 +9,6 @@
 
 import asyncio
 import configparser
-import hashlib
 import os
 import re
 from collections.abc import Awaitable, Callable, Iterable, Iterator
@@ -36,17 +35,12 @@ _CODE = re.compile(r"<Code>([A-Za-z][\w.]{0,63})</Code>", re.ASCII)
 _STATUS = re.compile(r"status code: (\d{3})\b")
 
 
-def place_of(folder: Path) -> str:
-    """Return a name for a site's folder that a copy of its files does not have. Devices get new numbers at a reboot."""
-    return hashlib.sha256(repr((folder.stat().st_ino, folder.resolve().parts)).encode()).hexdigest()[:16]
-
-
 class S3ObjectStore:
-    def __init__(self, settings: ProductStoreSettings, owner: str = "", place: str = "") -> None:
-        self.settings, self.url, self.owner, self.place = settings, settings.url, owner, place
+    def __init__(self, settings: ProductStoreSettings, owner: str = "", places: tuple[str, ...] = ()) -> None:
+        self.settings, self.url, self.owner, self.places = settings, settings.url, owner, places
 
     def another(self, settings: ProductStoreSettings) -> "S3ObjectStore":
-        return S3ObjectStore(settings, self.owner, self.place)
+        return S3ObjectStore(settings, self.owner, self.places)
 
     def put(self, name: str, data: bytes) -> Future[None]:
         async def put(store: S3Store) -> None:

@@ -50,6 +50,7 @@ from overfly.runtime.node.disk import SqliteDisk
 from overfly.runtime.node.disk_errors import end_if_disk_error, ending_for_disk_errors
 from overfly.runtime.node.gauge import FileGauge
 from overfly.runtime.node.operator_log import OPERATOR_LOG, OperatorLog
+from overfly.runtime.node.places import places_of
 from overfly.runtime.node.plug_ins import ForkedPlugIns
 from overfly.runtime.node.room import RoomGauge
 from overfly.runtime.node.station_streams import StreamsFromShards
@@ -313,10 +314,10 @@ class SiteProcessHost(StationProcessHost):
         self.objects: ObjectStore | None = None
         if (store := deployment.fleet.settings.product_store) is not None:
             # Its threads do not survive a fork.
-            from overfly.runtime.node.object_store import S3ObjectStore, place_of
+            from overfly.runtime.node.object_store import S3ObjectStore
 
             owner = owner_of(deployment.fleet_id, deployment.restored_s)
-            self.objects = S3ObjectStore(store, owner, place_of(deployment.folders.node(name)))
+            self.objects = S3ObjectStore(store, owner, places_of(deployment.folders.node(name)))
 
     def upgraded_versions(self, records: Mapping[str, bytes], fleet: Fleet) -> Mapping[str, bytes]:
         return upgraded_versions(records, fleet, self.now())

@@ -1,22 +1,23 @@
 """Products in a real S3 server."""
 
 import asyncio
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
+import msgspec
 import pytest
 import tomli_w
 from msgspec.structs import asdict, replace
 
 from overfly.aio.bridge import awaited
-from overfly.ground.products.bin import BIN_WALL_S, Bin
+from overfly.ground.products.bin import BIN_WALL_S
+from overfly.ground.products.tenancy import MARK, RENEW_WALL_S, Mark
+from overfly.model import codec
 from overfly.model.errors import Unavailable
-from overfly.model.future import spawn
-from overfly.model.jobs.job import Delivery
 from overfly.model.ports import PRODUCTS
 from overfly.runtime.node.disk import holds
 from overfly.runtime.node.object_store import S3ObjectStore
-from overfly.simulation.disk import MemoryDisk
 from tests.cluster.fleets import events, eventually, three_site_fleet
 from tests.cluster.test_catalogue import answer
 from tests.cluster.test_desk import PORTS, assert_no_bugs, command, connect, terms
@@ -34,24 +35,26 @@ def have_all_uploaded(data: Path) -> bool:
     return not any(holds(folder, PRODUCTS) for folder in (data / "disks/nodes").iterdir())
 
 
-def empty_the_bin(server: Server, key: str, delivery: Delivery) -> None:
-    """Do what a site does a week later, in the folder of each fleet that has put this product in its bin."""
+def let_a_week_pass(server: Server, name: str, started_s: float) -> None:
+    """Wait until a fleet's sites have deleted this object, once its mark says that their week is nearly over.
 
-    async def empty(owner: str) -> None:
-        bin = Bin(MemoryDisk(), S3ObjectStore(server.settings, owner))
-        assert await bin.has(key, delivery)
-        bin.add_soon(key, delivery)
-        [(row, deletion)] = bin.to_add("")
-        await bin.add(row, deletion, BIN_WALL_S)
-        [(row, deletion)] = bin.to_delete("", 0, 2 * BIN_WALL_S)
-        await bin.delete(row, deletion)
-        assert not await bin.has(key, delivery)
+    The sites must count the rest themselves, and by the wall clock: the fleet has run since `started_s` at most.
+    """
+    mark_name = f"{name.partition('/')[0]}/{MARK}"
 
-    async def scenario() -> None:
-        for owner in {name.split("/")[0] for name in {*server.names()} - {*server.names_outside_bin()}}:
-            await awaited(spawn(empty(owner)))
+    def mark() -> Mark:
+        return codec.decode_json(bytes(server.store.get(mark_name).bytes()), Mark)
 
-    asyncio.run(scenario())
+    assert name in server.names() and mark().held_wall_s <= time.monotonic() - started_s
+    nearly_wall_s = mark().held_wall_s + BIN_WALL_S - RENEW_WALL_S / 2
+
+    def has_gone() -> bool:
+        if (found := mark()).held_wall_s < nearly_wall_s:  # A renewal may have written over it.
+            server.store.put(mark_name, msgspec.json.encode(replace(found, held_wall_s=nearly_wall_s)))
+        return name not in server.names()
+
+    eventually(has_gone)
+    assert 0 < mark().held_wall_s - nearly_wall_s <= time.monotonic() - started_s
 
 
 def test_a_replaced_object_has_another_tag_and_no_error_tells_the_keys(
@@ -87,6 +90,7 @@ def test_a_product_moves_to_the_store_once_that_works_and_is_served_saved_and_de
 ) -> None:
     fleet_file = three_site_fleet(tmp_path, "[overfly.product_store]", tomli_w.dumps(asdict(server.settings)))
     write_keys(server.settings.keys_file, f"not-{SECRET}")
+    started_s = time.monotonic()
     with up(fleet_file, data := tmp_path / "data") as fleet, connect(data) as client:
         assert client.wait(client.order("mosaic", PORTS.geoms[0], terms("a")).key).status == "delivered"
         eventually(lambda: events(data, "store_failing"))
@@ -100,22 +104,21 @@ def test_a_product_moves_to_the_store_once_that_works_and_is_served_saved_and_de
         assert [item["id"] for item in client.search()] == ["a"]
         command("backup", tmp_path / "backup", "--data", data)
         assert [path.read_bytes() for path in tmp_path.glob("backup/products/*")] == [product]
-        names, delivery = server.names(), client.wait("a").delivery
+        names = server.names()
         command("restore", tmp_path / "backup", "--fleet", fleet_file, "--data", copy := tmp_path / "copy")
         with up(fleet_file, copy), connect(copy) as rehearsal:
             eventually(lambda: len(server.names()) == 2)
             eventually(lambda: have_all_uploaded(copy))
             rehearsal.delete_product("a")
             eventually(lambda: server.names_outside_bin() == names)
-        assert len(server.names()) == 2
-        empty_the_bin(server, "a", delivery)
+            [copied] = {*server.names()} - {*names}
+            let_a_week_pass(server, copied, started_s)
         assert server.names() == names
         assert client.product("a") == product
         client.delete_product("a")
         eventually(lambda: not server.names_outside_bin())
+        let_a_week_pass(server, *names, started_s)
         assert_no_bugs(data)
-    assert server.names() == names
-    empty_the_bin(server, "a", delivery)
     assert server.names() == []
     (tmp_path / "plain").mkdir()
     refusal = command("up", "--fleet", three_site_fleet(tmp_path / "plain"), "--data", data, code=2)

@@ -152,7 +152,7 @@ def test_an_outage_of_the_store_only_puts_off_an_upload_and_a_deletion(
     stage.run(3600)
     assert stage.ask(stage.leader(), "product", "a").code == 410
     bucket.is_down = False
-    stage.run(900)
+    stage.run(300)
     assert notices(stage) == 1 and len(bucket.objects) == 1
     bucket.is_down = True
     monkeypatch.setattr("overfly.ground.products.bin.BIN_WALL_S", 0)

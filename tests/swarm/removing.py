@@ -14,6 +14,7 @@ from random import Random
 from typing import Any
 from unittest.mock import patch
 
+from overfly.ground.products import bin
 from overfly.ground.products.objects import name_of, notice_of
 from overfly.ground.products.parts import parts_of, products_in
 from overfly.ground.products.tenancy import LOOK_WALL_S, SETTLE_WALL_S
@@ -105,6 +106,7 @@ def removing(seed: int, base: type[Trial]) -> type[Trial]:
             outcome = super().judge()
             problems = outcome.problems + self._watch.finish()
             figures = outcome.figures | {"removed": len(self._watch.removed_s)}
+            figures["has_store"] = self.world.fleet.settings.product_store is not None
             self._write = lambda *_: None  # The record has been closed and checked.
             stored = set(self.world.bucket.objects)
             problems += self._watch.empty_the_bin()
@@ -179,7 +181,7 @@ class RemovalWatch:
         bucket, removed = self._world.bucket, set(self.removed_s)
         if not (before := set(bucket.objects)):
             return []
-        with patch("overfly.ground.products.bin.BIN_WALL_S", 0):
+        with patch.object(bin, "BIN_WALL_S", 0):
             self._trial.run((SETTLE_WALL_S + LOOK_WALL_S + FROZEN_WALL_S) * self._world.timeline.speed)
         may_stay = self._objects_of(lambda key: key not in removed)
         must_stay = before & self._objects_of(lambda key: key not in self.removed_s)
@@ -218,8 +220,9 @@ class RemovalWatch:
                 binned.update(name_of(owner, it.key, it.delivery, i) for i in parts_of(it.delivery))
                 if it.key not in self.removed_s:
                     yield f"removal: the product of {it.key} is in the bin, though nobody has removed it"
-        if may_delete and len(bucket.objects.keys() - binned) > sum(it.part_count for it in kept if it):
-            yield "removal: the object store has a removed product that is not in the bin"
+        may_wait = binned if bin.BIN_WALL_S else set()
+        if may_delete and len(bucket.objects.keys() - may_wait) > sum(it.part_count for it in kept if it):
+            yield "removal: the object store has a removed product that is not waiting in the bin"
         for site in self._world.fleet.sites:
             machine = self._world.machines[site]
             for key in products_in(machine.disk.labels) if machine.running and is_settled else ():

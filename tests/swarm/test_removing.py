@@ -11,8 +11,13 @@ from tests.swarm.seeds import FIRST_GROWN, FIRST_REMOVING, GROUND_SEEDS, LOW_SPE
     "seeds",
     [range(12), range(12, 24), GROUND_SEEDS[:6], range(FIRST_GROWN, FIRST_GROWN + 6), LOW_SPEED_SEEDS[:2]],
 )
-def test_a_removed_product_is_gone_for_good_and_no_other_is(seeds: range) -> None:
+def test_a_removed_product_is_gone_for_good_and_no_other_is(
+    seeds: range, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Each seed that has an object store is played again with a bin that is emptied at once, among the faults."""
     results = [play(FIRST_REMOVING + seed) for seed in seeds]
+    monkeypatch.setattr("overfly.ground.products.bin.BIN_WALL_S", 0)
+    results += [play(result.seed) for result in results if result.figures["has_store"]]
     assert {result.seed: result.problems[:3] for result in results if result.problems} == {}
     assert sum(result.figures["removed"] for result in results) > 0
 

@@ -112,3 +112,22 @@ def test_a_token_stays_revoked_though_an_earlier_restore_has_kept_it(tmp_path: P
     site(tmp_path / "lost/second/site", also=revived)
     restore_fleet(backup, SMALL, tmp_path / "data", ["ada"], find_leftovers(disks=[tmp_path / "lost"]))
     assert hashes_in({it.key: it.value for it in restored_records(tmp_path / "data").entries}) == (successor,)
+
+
+@pytest.mark.parametrize("has_more", ["first", "second"])
+def test_of_two_eras_tokens_from_after_the_backup_the_replaced_one_is_not_kept(
+    tmp_path: Path, has_more: str
+) -> None:
+    """The second era began on a disk of the first. One of them has since replaced bob's token."""
+    backup = take_backup(Api(), tmp_path / "backup")
+    old, new = (TokenHash(digits * 32, Principal("bob", "analyst")) for digits in ("11", "22"))
+    acts = [
+        Act(50 + n, "first", f"token_{what}", "bob") for n, what in enumerate(("added", "revoked", "added"))
+    ]
+    for era, name in enumerate(("first", "second")):
+        token, trail = (new, acts) if name == has_more else (old, acts[:1])
+        records = {BACKED_UP: codec.encode(backup.manifest.mission_s), HEAD: codec.encode(Head(era=era))}
+        records |= initial_records([token]) | records_of(it.numbered(n) for n, it in enumerate(trail, 1))
+        site(tmp_path / f"lost/{name}/site", also=records)
+    restore_fleet(backup, SMALL, tmp_path / "data", ["bob"], find_leftovers(disks=[tmp_path / "lost"]))
+    assert hashes_in({it.key: it.value for it in restored_records(tmp_path / "data").entries}) == (new,)

@@ -33,6 +33,11 @@ class RecordsCopy(NamedTuple):
     def tokens(self) -> list[TokenHash]:
         return list(hashes_in({**self.records, **token_upgrade(self.records)}))
 
+    def makings(self) -> dict[str, AnyEntry]:
+        """Return by each token's hash the entry for its making, without its number, if the trail still has that."""
+        added = {it.subject: replace(it, number=0) for it in self.trail() if it.action == "token_added"}
+        return {it.sha256: added[it.holder.name] for it in self.tokens() if it.holder.name in added}
+
     def trail(self) -> list[AnyEntry]:
         """Return the entries of the audit trail, each topic's in their order."""
         prefixes = tuple(f"{count_key(topic)}/" for topic in TOPICS)
@@ -87,10 +92,16 @@ def later_records(backup: Backup, newest_first: Iterable[RecordsCopy]) -> LaterR
 
 
 def _latest_tokens(backup: Backup, copies: list[RecordsCopy]) -> list[TokenHash]:
-    """A restore may have revived a token of the backup's that an earlier era had since revoked or replaced."""
+    """A restore may have revived a token that an earlier era once had, and had since revoked or replaced.
+
+    An era has had the backup's tokens, and those whose making is in its audit trail.
+    """
     tokens, saved = copies[0].tokens(), {token.sha256 for token in backup.tokens()}
-    for earlier in (copy.tokens() for copy in copies[1:] if copy.folder != backup.folder):
-        revoked = saved - {token.sha256 for token in earlier}
+    makings = copies[0].makings()
+    for copy in (copy for copy in copies[1:] if copy.folder != backup.folder):
+        earlier, acts = copy.tokens(), {replace(entry, number=0) for entry in copy.trail()}
+        had = saved | {sha256 for sha256, making in makings.items() if making in acts}
+        revoked, makings = had - {token.sha256 for token in earlier}, copy.makings() | makings
         names = {token.holder.name for token in tokens if token.sha256 in revoked}
         tokens = [it for it in tokens if it.sha256 not in revoked] + [
             it for it in earlier if it.holder.name in names

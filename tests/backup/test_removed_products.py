@@ -19,7 +19,7 @@ from overfly.ground.records.schema import HEAD, TOMBSTONE, Head, head_of
 from overfly.model import codec
 from overfly.model.calls.backup import Snapshot
 from overfly.model.calls.listing import Change
-from overfly.model.errors import Gone, InputError
+from overfly.model.errors import Gone, InputError, NotFound
 from overfly.model.jobs.expiry import Horizon
 from overfly.model.jobs.history import JobHistory
 from overfly.model.jobs.job import Job, JobRecord, Step
@@ -189,6 +189,42 @@ def test_a_log_that_does_not_say_what_was_spared_leaves_that_to_the_disks(tmp_pa
 def test_a_restore_with_logs_alone_keeps_a_spared_product(tmp_path: Path, spared: dict[str, object]) -> None:
     left = log(tmp_path / "logs", {"event": "expired", "products_s": 6, "jobs_s": 0, "era": 0} | spared)
     assert fates(take_backup(Api(), tmp_path / "backup"), tmp_path / "data", left, "archived") == [None]
+
+
+@pytest.mark.parametrize("told", [[], [{"event": "delivered", "job": "later"}]], ids=["forgotten", "failed"])
+def test_a_second_restore_has_a_spared_product_that_the_first_had_no_disk_for(
+    tmp_path: Path, told: list[dict[str, object]]
+) -> None:
+    backup, later = take_backup(Api(), tmp_path / "backup"), delivered("later")
+    horizon = Horizon(later.ended_s + 1, spared=frozenset({"later"}))
+    expired = {
+        "event": "expired",
+        "products_s": horizon.products_s,
+        "jobs_s": 0,
+        "era": 0,
+        "spared": ["later"],
+    }
+    restore_fleet(backup, SMALL, tmp_path / "first", (), log(tmp_path / "logs", expired, *told))
+    site(
+        tmp_path / "lost/site",
+        recent=[later],
+        products=[later],
+        also={HEAD: codec.encode(Head(horizon=horizon))},
+    )
+    disks = [tmp_path / "lost", tmp_path / "first"]
+    assert fates(backup, tmp_path / "data", find_leftovers(disks=disks, same_fleet=disks), "later") == [None]
+
+
+def test_an_increment_is_taken_though_a_spared_products_job_is_forgotten(tmp_path: Path) -> None:
+    class Forgetful(Removing):
+        def status(self, key: str) -> JobRecord:
+            if key not in self.records:
+                raise NotFound(key)
+            return super().status(key)
+
+    take_backup(api := Forgetful(), tmp_path / "0")
+    api._horizon = Horizon(1, spared=frozenset({"forgotten"}))
+    assert take_backup(api, tmp_path / "1", after=tmp_path / "0").manifest.horizon.spared == {"forgotten"}
 
 
 def test_an_increment_has_a_spared_product_that_had_expired_in_another_copy(tmp_path: Path) -> None:

@@ -234,6 +234,23 @@ def test_a_reader_that_cannot_be_served_is_told_why(
     assert answer.code == code and words in answer.reason
 
 
+def test_a_spared_product_whose_job_a_loss_has_failed_or_forgotten_stays_so_until_it_expires(
+    tmp_path: Path,
+) -> None:
+    stage = Reading(tmp_path, reader("west", not_before_s=86_400))
+    stage.until("booked", job="joined")
+    assert stage.ask(stage.leader(), "cancel", "joined").record.ended
+    stage.run(2 * ARCHIVED_S)
+    spared = frozenset({"joined", "forgotten"})
+    head = replace(head_of(stage.world.cluster.get(HEAD)), horizon=Horizon(1, spared=spared))
+    stage.world.cluster.commit({}, {HEAD: codec.encode(head)}, ())
+    stage.run(1800)
+    assert head_of(stage.world.cluster.get(HEAD)).horizon.spared == spared
+    stage.call(lambda core: core.expiry.change(ExpiryChange(products_days=1 / 48), FIRST_OPERATOR))
+    stage.run(3600)
+    assert not head_of(stage.world.cluster.get(HEAD)).horizon.spared
+
+
 def test_a_product_leaves_the_spared_ones_only_by_expiring(tmp_path: Path) -> None:
     """A job that is found again after a loss has a later end, and a restore may then go by the earlier one."""
     stage = Reading(tmp_path)

@@ -134,17 +134,19 @@ class Since:
         return reduce(Horizon.merged, (it for its, it in self._horizons.items() if its >= era), Horizon())
 
     def _common_horizon(self, jobs: Iterable[JobRecord]) -> Horizon:
-        """Return the latest horizon that expires nothing which the jobs' own horizons spare."""
+        """Return the latest horizon that expires nothing which the jobs' own horizons spare.
+
+        A product stays spared even if it is not restored, since a later restore may have its disk.
+        """
         latest = self._horizon_of(FIRST_ERA)
-        products_s, jobs_s, spared = latest.products_s, latest.jobs_s, list[JobRecord]()
+        products_s, jobs_s, spared = latest.products_s, latest.jobs_s, set(latest.spared)
         for job in jobs:
             if job.key in (own := self._horizon_of(job.era)).spared:
-                spared.append(job)
+                spared.add(job.key)
             if job.ended_s is not None and not own.has_passed_job(job):
                 jobs_s = min(jobs_s, job.ended_s)
                 products_s = products_s if own.has_passed(job) else min(products_s, job.ended_s)
-        common = replace(latest, products_s=products_s, jobs_s=jobs_s)
-        return replace(common, spared=frozenset(job.key for job in spared if common.has_passed(job)))
+        return replace(latest, products_s=products_s, jobs_s=jobs_s, spared=frozenset(spared))
 
     def _refuse_strangers(self, kin: set[Path], named: set[Path]) -> None:
         """Raise `InputError` if a folder would add to the backup, and is not known to be of its fleet.

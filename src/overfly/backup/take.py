@@ -151,7 +151,8 @@ class _Copier:
             except NoAnswer:
                 self._without_product[key] = True
         for key in sorted(snapshot.horizon.spared - manifest.horizon.spared):
-            self._copy_product(self._client.status(key), snapshot.horizon)
+            with suppress(NotFound):  # A loss has forgotten its job.
+                self._copy_product(self._client.status(key), snapshot.horizon)
 
     def _has_gone_on_from(self, manifest: Manifest, recent: list[SavedJob], snapshot: Snapshot) -> bool:
         """Return whether the fleet's archive begins with a backup's, and the products are gone that it leaves out."""

@@ -173,16 +173,23 @@ class Removals:
     ) -> frozenset[str]:
         """Return the needed products that `horizon` has passed, and the spared ones that are not yet `due` to expire.
 
-        A product leaves these only by expiring, even if its job has been found again with a later end.
+        A product leaves these only by expiring or by its deletion, since a restore takes its leaving for that. So it
+        stays even if a loss has forgotten its job, has failed it, or has found it again with a later end.
         """
+
+        def is_spared(key: str, record: JobRecord | None) -> bool:
+            if record is None:
+                return key in spared and due.products_s < horizon.products_s
+            if record.removed or not (record.delivery or key in spared):
+                return False
+            return (
+                key in needed or not due.has_passed(record) if horizon.has_passed(record) else key in spared
+            )
+
         if not (keys := sorted(needed | spared)):
             return frozenset()
-        records = (it for it in await self._registry.records(keys) if it and it.delivery and not it.removed)
-        return frozenset(
-            it.key
-            for it in records
-            if (it.key in needed or not due.has_passed(it) if horizon.has_passed(it) else it.key in spared)
-        )
+        records = await self._registry.records(keys)
+        return frozenset(key for key, record in zip(keys, records, strict=True) if is_spared(key, record))
 
     async def _commit(self, read: Mapping[str, Entry | None], put: Mapping[str, bytes]) -> bool:
         expect = {key: revision_of(entry) for key, entry in read.items()}

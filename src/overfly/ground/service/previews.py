@@ -34,6 +34,9 @@ class PreviewService:
         if isinstance(job := await self._allowed(key, who), Answer):
             return job
         latest = {info.step: info for info, _ in await self._found(job, None)}
+        # The previews may have gone while the sites were asked.
+        if not latest and isinstance(refusal := await self._allowed(key, who), Answer):
+            return refusal
         return Previews(tuple(sorted(latest.values(), key=lambda info: (info.captured_s, info.step))))
 
     @answered

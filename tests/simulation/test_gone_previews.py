@@ -4,13 +4,14 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
+import pytest
+
 from overfly.model.calls.principal import FIRST_OPERATOR
 from overfly.model.jobs.job import Answer
-from tests.known_issues.marks import known_issue_with_control, promised
 from tests.simulation.test_previews import keepers, previewed
 
 
-@known_issue_with_control("a site reads the job's record only before it asks for the lists")
+@pytest.mark.parametrize("is_triggered", [True, False])
 def test_the_list_of_previews_that_have_just_gone_is_not_empty(tmp_path: Path, is_triggered: bool) -> None:
     stage = previewed(tmp_path)
     cores = [stage.world.machines[name].core for name in keepers(stage)]
@@ -28,5 +29,4 @@ def test_the_list_of_previews_that_have_just_gone_is_not_empty(tmp_path: Path, i
         answer()
     stage.run(10)
     said = listed.result()
-    with promised():
-        assert said.code == 410 if isinstance(said, Answer) else said.previews
+    assert said.code == 410 if isinstance(said, Answer) else said.previews

@@ -22,7 +22,7 @@ OVERFLIGHT_S = 600
 _OVERLAP_S = 300
 """Access windows are computed one span of time after another.
 
-The spans overlap by this much, so that a window cut off at the end of one span is found whole in the next.
+The spans overlap by at least this much, so that a window cut off at the end of one span is found whole in the next.
 """
 
 
@@ -101,7 +101,8 @@ class OverflightSearch:
     def _compute(self, until_s: int) -> None:
         if until_s <= self._known_s:
             return
-        from_s = max(self._from_s, self._known_s - _OVERLAP_S)
+        cut = self._windows[2] >= self._known_s - self._guard_s - 1
+        from_s = max(self._from_s, int(self._windows[1, cut].min(initial=self._known_s - _OVERLAP_S)))
         found = self._sky.access_windows_of(self._captures, from_s, until_s)
         if self._spans_s is not None:
             found = [cut_to(windows, self._spans_s) for windows in found]
@@ -112,8 +113,6 @@ class OverflightSearch:
         start_s = np.maximum(np.maximum(start_s, from_s), self._commanded_s[satellite])
         fresh = np.array([satellite, start_s, end_s, tile], np.int64)
         fresh = fresh[:, end_s - start_s >= self._capture_s[satellite]]
-        cut = self._windows[2] >= self._known_s - self._guard_s - 1
-        cut &= self._windows[1] >= from_s
         if self._known_s > self._from_s:
             fresh = fresh[:, fresh[2] >= self._known_s - self._guard_s - 1]
         self._windows, self._known_s = np.concatenate((self._windows[:, ~cut], fresh), axis=1), until_s

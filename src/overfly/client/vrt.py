@@ -14,6 +14,7 @@ from overfly.model.jobs.job import beside
 
 VRT_SIGN = b"<!-- The parts of an Overfly order -->"
 _MOST_PIXELS_ACROSS = 2**30
+_ONE_REGION_DEG = 30
 _TYPES = {"uint8": "Byte", "uint16": "UInt16", "uint32": "UInt32", "uint64": "UInt64"}
 _COLOURS = "red", "green", "blue"
 _EMPTY_BANDS = {"no near infrared": "near infrared"}
@@ -39,7 +40,7 @@ def vrt_of(products: Sequence[Path]) -> bytes | None:
     kinds = {tuple(_EMPTY_BANDS.get(band["name"], band["name"]) for band in part.bands) for part in parts}
     if len(parts) < 2 or len(kinds) > 1:
         return None
-    parts = [part._replace(west=beside(part.west, parts[0].west)) for part in parts]
+    parts = _placed(parts)
     west, north = min(part.west for part in parts), max(part.north for part in parts)
     wide = max(part.west + part.width * part.per_column for part in parts) - west
     tall = north - min(part.north - part.height * part.per_row for part in parts)
@@ -75,6 +76,14 @@ def vrt_of(products: Sequence[Path]) -> bytes | None:
     ElementTree.indent(root)
     start, _, rest = ElementTree.tostring(root).partition(b"\n")
     return b"\n".join((start, b"  " + VRT_SIGN, rest, b""))
+
+
+def _placed(parts: list[_Part]) -> list[_Part]:
+    """Keep the parts of one region together across the antimeridian. Distant sites keep their longitudes."""
+    wests = [beside(part.west, parts[0].west) for part in parts]
+    if max(wests) - min(wests) > _ONE_REGION_DEG:
+        wests = [beside(part.west, 0) for part in parts]
+    return [part._replace(west=west) for part, west in zip(parts, wests, strict=True)]
 
 
 def _part(product: Path) -> _Part:

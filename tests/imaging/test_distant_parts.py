@@ -1,8 +1,9 @@
-"""A VRT puts each part within half of the world of the first, and does not look for the narrowest picture."""
+"""The VRT of an order whose sites are far apart."""
 
 import json
 from pathlib import Path
 
+import pytest
 import rasterio
 
 from overfly.client.vrt import vrt_of
@@ -10,12 +11,12 @@ from overfly.imaging.product import describe
 from overfly.orders.stac import _grid_properties, _image_asset
 from tests.fleets import small
 from tests.imaging.ordering import product_of
-from tests.known_issues.marks import known_issue_with_control, promised
 
 
-@known_issue_with_control("the site at 100 degrees east is put at 260 degrees west")
-def test_the_picture_of_an_order_has_each_site_at_its_longitude(tmp_path: Path, is_triggered: bool) -> None:
-    lons = -100, 10, 100 if is_triggered else 70
+@pytest.mark.parametrize("lons", [(-100, 10, 100), (-100, 10, 70), (170, -100), (-170, 10, 170)])
+def test_the_picture_of_an_order_has_each_site_at_its_longitude(
+    tmp_path: Path, lons: tuple[int, ...]
+) -> None:
     paths = [tmp_path / f"part-{number}.tif" for number in range(len(lons))]
     for path, lon in zip(paths, lons, strict=True):
         path.write_bytes(product := product_of(small(), "mosaic", [(lon, 45, lon + 0.05, 45.05)]))
@@ -25,5 +26,4 @@ def test_the_picture_of_an_order_has_each_site_at_its_longitude(tmp_path: Path, 
     (tmp_path / "all.vrt").write_bytes(vrt_of(paths))
     with rasterio.open(tmp_path / "all.vrt") as file:
         west, _, east, _ = file.bounds
-    with promised():
-        assert [lon for lon in lons if not west < lon + 0.025 < east] == []
+    assert [lon for lon in lons if not west < lon + 0.025 < east] == []

@@ -5,8 +5,7 @@ from contextlib import suppress
 from datetime import UTC, datetime
 from typing import Any
 
-import msgspec
-
+from overfly.client.bodies import body_of
 from overfly.client.connection import Connection
 from overfly.client.jobs import job_path
 from overfly.model.calls.link import DEFAULT_VALID_S, Link, LinkRequest
@@ -39,7 +38,7 @@ class CatalogueCalls(Connection):
         if max_cloud_percent is not None:
             asked["query"] = {"eo:cloud_cover": {"lte": max_cloud_percent}}
         while asked:
-            page = self._ask(dict[str, Any], "POST", "/stac/search", msgspec.json.encode(asked))
+            page = self._ask(dict[str, Any], "POST", "/stac/search", body_of(asked))
             if recipe and not page["features"]:
                 self._check_collection(recipe)
             yield from page["features"]
@@ -52,7 +51,7 @@ class CatalogueCalls(Connection):
 
     def link(self, key: str, valid_s: float = DEFAULT_VALID_S) -> Link:
         """Return a link that opens a job's product without a token, for so many seconds of wall time."""
-        return self._ask(Link, "POST", f"{job_path(key)}/links", msgspec.json.encode(LinkRequest(valid_s)))
+        return self._ask(Link, "POST", f"{job_path(key)}/links", body_of(LinkRequest(valid_s)))
 
     def order_links(self, order: Order, valid_s: float = DEFAULT_VALID_S) -> dict[str, Link]:
         """Return the link of an order's joined picture, or else of each part that has a product, by its job's key."""
@@ -67,8 +66,13 @@ class CatalogueCalls(Connection):
         raise Gone("every delivered part of this order has been deleted or has expired")
 
 
+def _is_array(area: object) -> bool:
+    """A column of GeoPandas has `tolist` too."""
+    return hasattr(area, "tolist") and not hasattr(area, "__geo_interface__")
+
+
 def _place(area: object) -> dict[str, object]:
-    if area is None or isinstance(area, tuple | list):
+    if area is None or isinstance(area, tuple | list) or _is_array(area):
         return {"bbox": area}
     import shapely  # loads GEOS, which most calls can do without
 

@@ -10,6 +10,7 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import asdict, replace
 
+from overfly.client.bodies import body_of
 from overfly.client.connection import AnyPath, Confirming, decoded, query_string, segment_of
 from overfly.client.jobs import JobCalls
 from overfly.imaging.named_files import named_files
@@ -46,13 +47,11 @@ class OperatorCalls(JobCalls):
 
     def add_token(self, holder: Principal) -> str:
         """Make a token and return it. Only an operator may manage tokens."""
-        return str(self._change("POST", "/v1/tokens", body=msgspec.json.encode(holder)).json()["token"])
+        return str(self._change("POST", "/v1/tokens", body=body_of(holder)).json()["token"])
 
     def add_tokens(self, holders: Sequence[Principal]) -> dict[str, str]:
         """Make up to a thousand tokens, all or none, and return them by their holders' names."""
-        return decoded(
-            dict[str, str], self._change("POST", "/v1/tokens", "/batch", msgspec.json.encode(holders))
-        )
+        return decoded(dict[str, str], self._change("POST", "/v1/tokens", "/batch", body_of(holders)))
 
     def token_holders(self) -> list[Principal]:
         return self._ask(list[Principal], "GET", "/v1/tokens")
@@ -60,7 +59,7 @@ class OperatorCalls(JobCalls):
     def change_quota(self, name: str, change: QuotaChange) -> Principal:
         return decoded(
             Principal,
-            self._change("PATCH", "/v1/tokens", f"/{segment_of(name)}/quota", msgspec.json.encode(change)),
+            self._change("PATCH", "/v1/tokens", f"/{segment_of(name)}/quota", body_of(change)),
         )
 
     def revoke_token(self, name: str) -> None:
@@ -144,7 +143,7 @@ class OperatorCalls(JobCalls):
         )
 
     def _hand_in(self, change: NewOrbits) -> OrbitsChanged:
-        return decoded(OrbitsChanged, self._change("POST", "/v1/orbits", body=msgspec.json.encode(change)))
+        return decoded(OrbitsChanged, self._change("POST", "/v1/orbits", body=body_of(change)))
 
     def forecast(self) -> ForecastStatus:
         """Return which cloud forecast holds. An analyst may not."""
@@ -157,9 +156,7 @@ class OperatorCalls(JobCalls):
         if not (path := Path(file).absolute()).is_file():
             raise InputError(f"{file}: is no file; name a GRIB file")
         forecast = read_forecast_file(str(path), f"{file}:", self.epoch, self.outages().now_s)
-        return decoded(
-            ForecastStatus, self._change("PUT", "/v1/forecast", body=msgspec.json.encode(forecast))
-        )
+        return decoded(ForecastStatus, self._change("PUT", "/v1/forecast", body=body_of(forecast)))
 
     def outages(self) -> PlannedOutages:
         """Return the planned outages that are not over yet. An analyst may not, and only an operator changes them."""
@@ -167,7 +164,7 @@ class OperatorCalls(JobCalls):
 
     def add_outage(self, outage: PlannedOutage) -> None:
         """Announce an outage. Its `node` may be a host, or a pattern such as `a-0*`."""
-        self._change("POST", "/v1/outages", body=msgspec.json.encode(outage))
+        self._change("POST", "/v1/outages", body=body_of(outage))
 
     def remove_outage(self, node: str, from_s: float | None = None) -> None:
         """Call off the outage of a node, a host or a pattern that starts at `from_s`, or all its outages."""
@@ -224,4 +221,4 @@ class OperatorCalls(JobCalls):
 
     def note_backup(self, mission_s: float) -> None:
         """Tell the fleet that a backup of it at `mission_s` has been verified. This needs an operator's token."""
-        self._call("POST", "/v1/backup/taken", msgspec.json.encode(BackupTaken(mission_s)))
+        self._call("POST", "/v1/backup/taken", body_of(BackupTaken(mission_s)))

@@ -12,9 +12,9 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import httpx
-import msgspec
 from msgspec.structs import asdict
 
+from overfly.client.bodies import body_of
 from overfly.client.connection import AnyPath, decoded, query_string, segment_of
 from overfly.client.products import PRODUCT_SUFFIXES, Files, ProductCalls, files_for, write_whole
 from overfly.client.vrt import VRT_SIGN, vrt_of
@@ -92,7 +92,7 @@ class OrderCalls(ProductCalls):
         timing = (
             {} if schedule is None else {"schedule": schedule, "starts": starts} | _zone_field(starts, zone)
         )
-        body = msgspec.json.encode(_request(recipe, area, terms, width_km, resolution_m) | timing)
+        body = body_of(_request(recipe, area, terms, width_km, resolution_m) | timing)
         return decoded(OrderQuote, self._call("POST", "/v1/order-quotes", body, read_s=2 * HUNG_WALL_S))
 
     def opportunities(
@@ -110,7 +110,7 @@ class OrderCalls(ProductCalls):
         fields = {
             name: it for name, it in asdict(terms).items() if name in OpportunityRequest.__struct_fields__
         }
-        body = msgspec.json.encode(fields | area_field(area) | {"width_km": width_km, "limit": limit})
+        body = body_of(fields | area_field(area) | {"width_km": width_km, "limit": limit})
         return decoded(Opportunities, self._call("POST", "/v1/opportunities", body, read_s=2 * HUNG_WALL_S))
 
     def order_status(self, key: str) -> Order:
@@ -265,9 +265,11 @@ class OrderCalls(ProductCalls):
         `changes` may have `paused`, `schedule`, `starts`, `zone`, `width_km`, `resolution_m`, and any field of `Terms`.
         """
         fields = (
-            _zone_field(changes.get("starts"), None) | changes | ({} if area is None else area_field(area))
+            changes
+            | _zone_field(changes.get("starts"), changes.get("zone"))
+            | ({} if area is None else area_field(area))
         )
-        return self._ask(StandingOrder, "PATCH", _at(_STANDING, key), msgspec.json.encode(fields))
+        return self._ask(StandingOrder, "PATCH", _at(_STANDING, key), body_of(fields))
 
     def cancel_standing_order(self, key: str) -> StandingOrder:
         """Cancel a standing order, and those of its periods that are under way."""
@@ -275,9 +277,7 @@ class OrderCalls(ProductCalls):
 
     def set_webhook(self, name: str, url: str, about: Iterable[Subject] = ("job", "order")) -> Webhook:
         """Have `url` told of each of your jobs and orders that ends. The result has the `secret` that signs those."""
-        return self._ask(
-            Webhook, "PUT", _at(_WEBHOOKS, name), msgspec.json.encode(WebhookRequest(url, tuple(about)))
-        )
+        return self._ask(Webhook, "PUT", _at(_WEBHOOKS, name), body_of(WebhookRequest(url, tuple(about))))
 
     def webhooks(self) -> list[Webhook]:
         return self._ask(list[Webhook], "GET", _WEBHOOKS)
@@ -303,14 +303,14 @@ class OrderCalls(ProductCalls):
         """Replace the origins by what `edit` makes of them. It is called again if another change comes between."""
 
         def body(read: httpx.Response) -> bytes:
-            return msgspec.json.encode(Destinations(tuple(edit(decoded(Destinations, read).origins))))
+            return body_of(Destinations(tuple(edit(decoded(Destinations, read).origins))))
 
         return decoded(Destinations, self._change("PUT", _DESTINATIONS, body=body)).origins
 
     def _place(self, kind: type[T], path: str, recipe: str, fields: dict[str, object]) -> T:
         key = new_key(recipe) if fields["key"] is None else fields["key"]
         try:
-            return self._ask(kind, "POST", path, msgspec.json.encode(fields | {"key": key}))
+            return self._ask(kind, "POST", path, body_of(fields | {"key": key}))
         except NoAnswer as error:
             raise NoAnswer(
                 f"{error} (it may have been placed: order it again with the key {key!r})"
@@ -343,10 +343,12 @@ def _request(
     )
 
 
-def _zone_field(starts: object, zone: str | None) -> dict[str, object]:
+def _zone_field(starts: object, zone: object) -> dict[str, object]:
     """JSON would keep only the offset of a time that has a named zone, and so lose its summer time."""
-    if zone is None and isinstance(starts, datetime):
-        zone = getattr(starts.tzinfo, "key", None)
+    if zone is None and isinstance(starts, datetime) and (clock := starts.tzinfo):
+        zone = getattr(clock, "key", None) or getattr(clock, "zone", None)  # as in zoneinfo and pytz
+        if zone is None and clock.utcoffset(None) is None:
+            raise InputError("starts: its time zone has no name; give `zone` too, such as Europe/Athens")
     return {} if zone is None else {"zone": zone}
 
 

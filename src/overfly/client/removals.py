@@ -1,7 +1,6 @@
 """The calls that delete a product, and that say when products and jobs expire."""
 
-import msgspec
-
+from overfly.client.bodies import body_of
 from overfly.client.connection import Connection, decoded
 from overfly.client.jobs import job_path
 from overfly.model.inputs.fields import convert
@@ -24,5 +23,5 @@ class RemovalCalls(Connection):
         """Keep products and jobs for so many mission days after each job's end. None is for ever."""
         # Unchecked, a number that is not finite would be written as null, which means for ever.
         fields = {"products_days": products_days, "jobs_days": jobs_days, "dry_run": dry_run}
-        body = msgspec.json.encode(convert(fields, ExpiryChange, "expiry"))
+        body = body_of(convert(fields, ExpiryChange, "expiry"))
         return decoded(ExpiryStatus, self._change("PUT", "/v1/expiry", body=body))

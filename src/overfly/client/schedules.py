@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 import msgspec
 from msgspec.structs import replace
 
+from overfly.client.bodies import body_of
 from overfly.client.connection import Connection, query_string
 from overfly.model.operations.schedule import DEFAULT_HOURS, Activity, DeniedPass, ScheduleChange, Schedules
 from overfly.model.timeouts import SILENT_WALL_S
@@ -46,7 +47,7 @@ class ScheduleCalls(Connection):
 
     def deny_pass(self, denied: DeniedPass) -> None:
         """Have the fleet plan around passes that a station's owner has denied. This needs an operator's token."""
-        self._change("POST", "/v1/denials", body=msgspec.json.encode(denied))
+        self._change("POST", "/v1/denials", body=body_of(denied))
 
     def allow_pass(self, denied: DeniedPass) -> None:
         """Withdraw a denial. Raises `NotFound` unless one has exactly these fields."""

@@ -38,7 +38,7 @@ async def _moved_on(desk: Desk, standing: StandingOrder, past: Period, now: date
     finished = replace(standing, next=None, status="finished", ended=now)
     try:
         following = await desk.worker.first_period(
-            standing.schedule, standing.starts, past.opens, standing.owner, zone=standing.zone
+            standing.schedule, standing.starts_as_written, past.opens, standing.owner, zone=standing.zone
         )
     except InputError as error:
         return replace(finished, reason=str(error))

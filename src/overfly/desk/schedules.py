@@ -30,7 +30,9 @@ def first_period(
         raise InputError("schedule: may recur once an hour at most")
     rule, clock = _with_numbered_weekdays(schedule.upper()), zone_of(zone)
     try:
-        starts = starts.astimezone(clock)
+        # A time that the clocks skip keeps its hour, so that the later periods have it.
+        as_written = starts.replace(tzinfo=clock)
+        starts = as_written if as_written.utcoffset() == starts.utcoffset() else starts.astimezone(clock)
         if schedule == "FREQ=MONTHLY":  # By the RFC, a month that lacks the day of `starts` would be skipped.
             rule += f";BYMONTHDAY={starts.day},-1;BYSETPOS=1"
         periods = _periods(*(_times(it, starts) for it in (rule, _END.sub("", rule).rstrip(";"))))

@@ -30,7 +30,8 @@ class _Cut(Message, frozen=True):
 
 class _FirstPeriod(Message, frozen=True):
     schedule: str
-    starts: datetime
+    starts: str
+    """As text, since MessagePack keeps no offset."""
     time: datetime
     may_have_begun: bool
     zone: str
@@ -65,7 +66,9 @@ class Worker(LimitedWorker):
         zone: str = UTC_OFFSET,
     ) -> Period | None:
         too_hard = "schedule: its next date takes too long to find; simplify it, or give a later `starts`"
-        found = await self._ask(_FirstPeriod(schedule, starts, time, may_have_begun, zone), by, too_hard)
+        found = await self._ask(
+            _FirstPeriod(schedule, starts.isoformat(), time, may_have_begun, zone), by, too_hard
+        )
         return msgspec.convert(found, Period) if found else None
 
 
@@ -86,7 +89,7 @@ def _result_of(request: _Cut | _FirstPeriod) -> object:
     if isinstance(request, _FirstPeriod):
         return first_period(
             request.schedule,
-            request.starts,
+            datetime.fromisoformat(request.starts),
             request.time,
             may_have_begun=request.may_have_begun,
             zone=request.zone,

@@ -60,6 +60,7 @@ def standing_routes(desk: Desk) -> APIRouter:
             first,
             width_km=asked.width_km,
             zone=_zone(asked),
+            starts_offset=offset_of(starts),
         )
         await requests.require_waiting(request)
         while not (old := requests.repeated(desk, StandingOrder, key, fingerprint, who)):
@@ -188,7 +189,7 @@ async def _edited(
     kept = {
         "recipe": old.recipe,
         "schedule": old.schedule,
-        "starts": old.starts,
+        "starts": old.starts_as_written,
         "zone": None if is_offset(old.zone) and changes.get("starts") else old.zone,
         "paused": old.status == "paused",
         "width_km": old.width_km,
@@ -204,11 +205,9 @@ async def _edited(
             raise Unavailable("this standing order has just ended; ask again")
         cuts = await requests.parts_on_terms(desk, old.recipe, terms, ground, who)
     new = replace(old, status="paused" if asked.paused else "active", terms=terms, width_km=asked.width_km)
-    if (timing := (asked.schedule, asked.starts or old.starts, _zone(asked))) != (
-        old.schedule,
-        old.starts,
-        old.zone,
-    ):
-        first = await _first_period(desk, *timing, now, who, may_have_begun=False)
-        new = replace(new, schedule=timing[0], starts=timing[1], zone=timing[2], next=first)
+    starts, zone = asked.starts or old.starts_as_written, _zone(asked)
+    timed = replace(new, schedule=asked.schedule, starts=starts, starts_offset=offset_of(starts), zone=zone)
+    if timed != new:
+        first = await _first_period(desk, asked.schedule, starts, zone, now, who, may_have_begun=False)
+        new = replace(timed, next=first)
     return new, cuts

@@ -1,4 +1,4 @@
-"""The order desk is told a start's instant, and neither the hour that was written nor the name of a `pytz` zone."""
+"""A standing order keeps the hour and the time zone in which its start was written."""
 
 import asyncio
 import json
@@ -10,13 +10,14 @@ from zoneinfo import ZoneInfo
 import httpx
 import pytest
 import pytz
+from dateutil import tz
 
 from overfly.client import Client, InputError
 from overfly.model.codec import decode_json
 from overfly.orders.order import StandingOrder
+from tests.desk.test_clerk import played
 from tests.desk.test_edits import ask
 from tests.desk.world import World
-from tests.known_issues.marks import known_issue_with_control, promised
 
 
 def first_opening(monkeypatch: pytest.MonkeyPatch, schedule: str, starts: datetime) -> datetime:
@@ -36,7 +37,7 @@ def first_opening(monkeypatch: pytest.MonkeyPatch, schedule: str, starts: dateti
     return decode_json(asyncio.run(place()).content, StandingOrder).next.opens
 
 
-@known_issue_with_control("a `pytz` zone is taken for a fixed offset")
+@pytest.mark.parametrize("is_triggered", [True, False])
 def test_a_start_in_winter_keeps_its_hour_in_summer(
     monkeypatch: pytest.MonkeyPatch, is_triggered: bool
 ) -> None:
@@ -44,11 +45,10 @@ def test_a_start_in_winter_keeps_its_hour_in_summer(
     starts = pytz.timezone(zone).localize(nine) if is_triggered else nine.replace(tzinfo=ZoneInfo(zone))
     opens = first_opening(monkeypatch, "FREQ=MONTHLY;BYMONTH=4", starts).astimezone(ZoneInfo(zone))
     assert (opens.month, opens.day) == (4, 15)
-    with promised():
-        assert opens.hour == 9
+    assert opens.hour == 9
 
 
-@known_issue_with_control("a start in the hour that the clocks skip moves every period by an hour")
+@pytest.mark.parametrize("is_triggered", [True, False])
 def test_later_periods_open_at_the_hour_that_was_written(
     monkeypatch: pytest.MonkeyPatch, is_triggered: bool
 ) -> None:
@@ -57,5 +57,25 @@ def test_later_periods_open_at_the_hour_that_was_written(
     starts = datetime(2027, 3, 28 if is_triggered else 27, 3, 30, tzinfo=zone)
     opens = first_opening(monkeypatch, "FREQ=WEEKLY;BYDAY=TU", starts).astimezone(zone)
     assert (opens.month, opens.day) == (3, 30)
-    with promised():
-        assert (opens.hour, opens.minute) == (3, 30)
+    assert (opens.hour, opens.minute) == (3, 30)
+
+
+def test_a_zone_without_a_name_is_refused() -> None:
+    starts = datetime(2027, 1, 15, 9, tzinfo=tz.tzstr("EET-2EEST"))
+    with Client(["http://127.0.0.1:1"], "secret") as client, pytest.raises(InputError, match="give `zone`"):
+        client.place_standing_order("mosaic", (10, 1, 10.1, 1.1), "FREQ=DAILY", starts=starts)
+
+
+@played
+async def test_the_skipped_hour_outlasts_the_records_an_edit_and_a_period() -> None:
+    async def next_opening(method: str, path: str = "/a", **fields: object) -> str:
+        answer = await ask(world, method, f"/v1/standing-orders{path}", **fields)
+        return f"{decode_json(answer.content, StandingOrder).next.opens.astimezone(ZoneInfo(zone)):%d %H:%M}"
+
+    world, zone = World(), "Europe/Athens"
+    order = {"key": "a", "recipe": "mosaic", "area": [10, 1, 10.1, 1.1], "zone": zone}
+    timing = {"schedule": "FREQ=DAILY", "starts": "2026-03-29T03:30:00+02:00"}
+    await next_opening("POST", "", **order, **timing)
+    await world.play(3 * 3600)
+    assert await next_opening("GET") == "05 03:30"
+    assert await next_opening("PATCH", schedule="FREQ=WEEKLY") == "10 03:30"

@@ -14,22 +14,32 @@ from starlette.types import Receive, Scope, Send
 from overfly.api.guards.access import token_in
 from overfly.api.guards.sessions import with_sessions
 from overfly.client.connection import Connection
-from overfly.model.calls.sessions import RUN, Session, name_of_run
+from overfly.model.calls.sessions import RUN, SESSION, Session, name_of_run
 from overfly.model.errors import InputError, NoAnswer, Unavailable
 from overfly.runtime.layout import Deployment, Folders, lay_out_locally
+from overfly.security.sign_outs import KEPT, SignOuts
 from tests.fleets import small
+from tests.runtime.memory_records import MemoryRecords
 
 URL, TOKEN = "http://127.0.0.1:1", "the-token"
 HASH_OF = AsyncMock(return_value=hashlib.sha256(TOKEN.encode()).digest())
 
 
 def answer_of(
-    run: bytes, request: httpx.Request, *former_ports: int, fleet: bytes = b"lasting"
+    run: bytes,
+    request: httpx.Request,
+    *former_ports: int,
+    fleet: bytes = b"lasting",
+    sign_outs: SignOuts | None = None,
 ) -> httpx.Response:
     async def front(scope: Scope, receive: Receive, send: Send) -> None:
         await Response(status_code=200 if token_in(scope) == TOKEN.encode() else 401)(scope, receive, send)
 
-    site = httpx.ASGITransport(with_sessions(front, name_of_run(fleet, run), former_ports, HASH_OF))
+    site = httpx.ASGITransport(
+        with_sessions(
+            front, name_of_run(fleet, run), former_ports, HASH_OF, sign_outs or SignOuts(MemoryRecords())
+        )
+    )
     answer = asyncio.run(site.handle_async_request(request))
     return httpx.Response(answer.status_code, headers=answer.headers)
 
@@ -121,3 +131,33 @@ def test_a_site_that_cannot_read_the_tokens_calls_no_session_invalid(monkeypatch
     monkeypatch.setattr(httpx.HTTPTransport, "handle_request", lambda _, it: answer_of(b"first", it))
     with pytest.raises(NoAnswer):
         Connection([URL], TOKEN, retry_for_s=0)._call("GET", "/v1/fleet")
+
+
+def ask_as(bearer: object, site: SignOuts, method: str = "GET") -> httpx.Response:
+    headers = {"Authorization": f"Bearer {bearer}", SESSION: "ask"}
+    return answer_of(b"run", httpx.Request(method, f"{URL}/v1/session", headers=headers), sign_outs=site)
+
+
+def test_a_sign_out_ends_that_session_at_every_site_and_no_other() -> None:
+    here, there = SignOuts(records := MemoryRecords()), SignOuts(records)
+    ended, other = (ask_as(TOKEN, here).headers[SESSION] for _ in range(2))
+    assert ask_as(ended, there).status_code == ask_as(ended, here, "DELETE").status_code == 200
+    assert SESSION not in ask_as(ended, here).headers
+    renumbered = Session.parse(ended)._replace(port=Session.parse(other).port)
+    for records.down in (False, True):
+        for site in (here, there):
+            codes = [ask_as(it, site).status_code for it in (ended, renumbered, other, TOKEN)]
+            assert codes == [401, 401, 200, 200]
+    assert ask_as(other, here, "DELETE").status_code == 503
+    assert ask_as(other, here).status_code == 401
+
+
+def test_any_number_of_sign_outs_takes_the_same_room_and_none_is_forgotten() -> None:
+    site, run = SignOuts(records := MemoryRecords()), name_of_run(b"lasting", b"run")
+    *ended, later = (Session.numbered(TOKEN.encode(), run, number) for number in range(2 * KEPT))
+    for session in ended:
+        ask_as(session, site, "DELETE")
+    (entry,) = records.entries.values()
+    assert len(entry.value) < 3 * KEPT
+    assert {ask_as(it, SignOuts(records)).status_code for it in ended} == {401}
+    assert ask_as(later, site).status_code == 200

@@ -23,6 +23,9 @@ class MemoryRecords:
         self.reads += 1
         return self._soon([self.entries.get(key) for key in keys])
 
+    def get_applied(self, keys: Sequence[str]) -> Future[list[Entry | None]]:
+        return self._soon([self.entries.get(key) for key in keys])
+
     def changed(self, prefix: str, since: int) -> Future[list[Entry]]:
         self.reads += 1
         return self._soon(

@@ -5,11 +5,12 @@ client sends a *session*: its token, encrypted with the token's own hash, which 
 
 A session holds for one *run* of the fleet, whose name nobody can know before it begins. A site answers any other
 session with that name. A session also names the port that the client has called, so a stranger at a port that the
-fleet has left cannot pass it on.
+fleet has left cannot pass it on. A session of the console has a number in that place, by which it can be signed out.
 """
 
 import hashlib
 import hmac
+import re
 from typing import NamedTuple, Self
 
 from cryptography.exceptions import InvalidTag
@@ -20,6 +21,9 @@ SESSION = "Overfly-Session"
 RUN = "Overfly-Run"
 """The header in which a 401 for a session of another run names the present one."""
 PREFIX = "session."
+SIGN_OUTS = "sessions/"
+"""The prefix of the records in `security/sign_outs.py`."""
+_NUMBERED = "n"
 MARK_DIGITS = 16
 """So much of a token's hash is its *mark*, which tells it from a later one of that name and gives nothing away."""
 
@@ -35,6 +39,14 @@ class Session(NamedTuple):
         digest = hashlib.sha256(token).digest()
         sealed = _cipher(digest).encrypt(token, [f"{run}.{port}".encode()])
         return cls(run, port, digest.hex()[:MARK_DIGITS], sealed.hex())
+
+    @classmethod
+    def numbered(cls, token: bytes, run: str, number: int) -> Self:
+        return cls.of(token, run, f"{_NUMBERED}{number}")
+
+    @property
+    def number(self) -> int | None:
+        return int(found[1]) if (found := re.fullmatch(_NUMBERED + "([0-9]{1,18})", self.port)) else None
 
     @classmethod
     def parse(cls, text: str) -> Self | None:

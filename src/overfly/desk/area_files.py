@@ -51,6 +51,10 @@ def shapes_in(file: AreaFile) -> list[BaseGeometry]:
     if suffix == ".kml":
         texts = {name: data for name, data in files.items() if _suffix_of(name) == suffix}
         return on_wgs_84((shape, WGS_84) for shape in shapes_in_kml(texts))
+    if suffix == ".shp" and ".shx" not in members:
+        raise InputError(
+            "area_file: cannot be read as a .shp file alone; give its .shx and .prj files with it"
+        )
     if ".prj" in members:  # Only its names can be in a code page.
         members[".prj"] = members[".prj"].decode("utf-8-sig", "replace").encode()
     with TemporaryDirectory() as folder, warnings.catch_warnings(action="ignore"):

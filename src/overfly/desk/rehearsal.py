@@ -39,6 +39,8 @@ class Rehearsal:
         self.order, self._cuts, self._epoch = order, cuts, epoch
         """The order as it would be. A part has an `expected` once it has fitted, and otherwise a `reason` if tried."""
         self.planned: dict[int, tuple[Job, Quote]] = {}
+        self.offers_s: dict[int, float | None] = {}
+        """The deadline that would have fitted each part that has not, by its first refusal."""
         self._answer: Quote | ErrorBody | None = None
 
     def hear(self, answer: Quote | ErrorBody) -> None:
@@ -76,12 +78,14 @@ class Rehearsal:
             yield job, Rehearsed(order.key, len(self.planned), ahead_s)
             if isinstance(answer := self._answer, Quote):
                 self.planned[number] = job, answer
+                self.offers_s.pop(number, None)
                 expected = self._epoch + timedelta(seconds=round(answer.expected_s))
                 parts = list(order.parts)
                 parts[number] = replace(part, status="accepted", reason=None, expected=expected)
                 self.order = replace(order, parts=tuple(parts))
             elif answer:
                 tries.note(number, answer)
+                self.offers_s.setdefault(number, answer.earliest_deadline_s)
                 if answer.may_pass and answer.earliest_deadline_s:
                     late[place_of_part(cut)] = cut.share
 

@@ -22,7 +22,7 @@ class Round:
     """Each part is tried once, unless another has met a limit, or a load at its place, that it would meet too."""
 
     def __init__(self, cuts: Sequence[Cut]) -> None:
-        self._cuts, self._crowded, self._too_large = cuts, dict[Place, str](), math.inf
+        self._cuts, self._crowded, self._too_large = cuts, dict[Place, ErrorBody](), math.inf
         self.refusals: dict[int, ErrorBody] = {}
         self.is_held_up = False
 
@@ -36,13 +36,13 @@ class Round:
         elif progress.holds_up_all(refusal):
             self.is_held_up = True
         elif progress.holds_up_its_place(refusal):
-            self._crowded[place_of_part(cut)] = refusal.reason
+            self._crowded[place_of_part(cut)] = refusal
 
     def with_refusals(self, order: Order, now: datetime) -> Order:
         """Take in the refusals. That comes last, since what follows from one depends on the parts under way."""
-        for place, reason in self._crowded.items():
+        for place, refusal in self._crowded.items():
             there = [number for number, cut in enumerate(self._cuts) if place_of_part(cut) == place]
-            order = progress.held_up(order, reason, now, there)
+            order = progress.held_up(order, progress.reason_in(refusal, order), now, there)
         for number, refusal in self.refusals.items():
             order = progress.with_refusal(order, number, refusal, now)
         return order

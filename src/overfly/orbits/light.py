@@ -82,6 +82,11 @@ def _starts_s(job: Job, epoch: datetime, submitted_s: float) -> Iterator[float]:
     yield start_s
 
 
+def lacks_daylight(capture: Step, epoch: datetime, from_s: float) -> bool:
+    """Return whether a capture has no daylight in its window, for as long as a job may wait."""
+    return _opening(capture, epoch, from_s).first_s > from_s + MAX_NOT_BEFORE_S
+
+
 def _opening(capture: Step, epoch: datetime, from_s: float) -> _Opening:
     from_s = max(from_s, capture.window_s(epoch)[0])
     spans = allowed_spans(capture, epoch, from_s, from_s + _LOOK_AHEAD_S).tolist()

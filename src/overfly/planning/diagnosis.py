@@ -12,6 +12,7 @@ from overfly.model.jobs.refusals import (
     LongSteps,
     NoAccess,
     NoCrosslinks,
+    NoDaylight,
     NoStore,
     Obstacle,
     TooManyPieces,
@@ -19,6 +20,7 @@ from overfly.model.jobs.refusals import (
     WindowOver,
     WindowTooFar,
 )
+from overfly.orbits.light import lacks_daylight
 from overfly.planning.problem.job_graph import JobGraph
 from overfly.planning.tier import CAMERAS, ENERGY, LINES, LINKS, PASSES, PROCESSORS, STORAGE, TURNS
 from overfly.resources.timelines import Ints
@@ -90,6 +92,9 @@ def no_access(capture: Step, request: PlanRequest, epoch: datetime, last_s: floa
         return WindowOver(capture.id, date(from_s))
     if opens_s > max(last_s, request.uplink_s + MAX_NOT_BEFORE_S):
         return WindowTooFar(capture.id, date(request.uplink_s))
+    first_s = max(from_s, opens_s)
+    if (light := capture.min_sun_elevation_deg) is not None and lacks_daylight(capture, epoch, first_s):
+        return NoDaylight(capture.id, light, has_window=closes_s <= first_s + MAX_NOT_BEFORE_S)
     if opens_s > max(last_s, request.due_s):
         return WindowAfterDeadline(capture.id, date(request.due_s))
     return NoAccess(

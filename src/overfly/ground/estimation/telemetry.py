@@ -192,7 +192,8 @@ class JobTelemetry:
             return ()
         detours = {detour.about: detour.at_s for detour in report.detours if self.is_new(detour)}
         failures = [Failure("detour", about, node, at_s, now_s) for about, at_s in detours.items()]
-        if not self.dropped.issuperset(report.dropped):
+        # Each cloudy capture drops the mask that read it, and that is no sign of a fault.
+        if len(report.dropped) > len(report.cloudy) and not self.dropped.issuperset(report.dropped):
             failures.append(Failure("step_dropped", (node,), node, telemetry.at_s, now_s))
         return tuple(failures)
 

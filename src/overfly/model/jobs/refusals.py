@@ -93,6 +93,14 @@ class NoAccess(Message, frozen=True):
     """The only one that may take it, if the capture names one."""
 
 
+class NoDaylight(Message, frozen=True):
+    """The sun stays lower than a capture asks, through its window or else for as long as a job may wait."""
+
+    capture: str
+    min_sun_elevation_deg: float
+    has_window: bool
+
+
 class WindowOver(Message, frozen=True):
     capture: str
     earliest: datetime
@@ -180,6 +188,7 @@ class InternalError(Message, frozen=True):
 Cause = (
     Obstacle
     | NoAccess
+    | NoDaylight
     | WindowOver
     | WindowTooFar
     | WindowAfterDeadline
@@ -396,6 +405,13 @@ def _sentence(cause: Cause) -> str:
                     "deadline; take a later one from `overfly opportunities`, with all of the area in view"
                 )
             return f"no satellite can be commanded in time to image '{capture}'{terms} before the deadline"
+        case NoDaylight(capture, light, has_window):
+            lack = f"so '{capture}' cannot be imaged in daylight (the sun {light:g} degrees high)"
+            if has_window:
+                return f"it is night there throughout the `window`, {lack}; give a window that has daylight"
+            return (
+                f"it is polar night there for over {MAX_NOT_BEFORE_S // 86_400} days, {lack}; order it later"
+            )
         case WindowOver(capture, earliest):
             return (
                 f"the `window` of '{capture}' is over before the capture could begin, "

@@ -49,7 +49,7 @@ class HostStatus(Struct, frozen=True):
     is_silent: bool
     nodes: tuple[str, ...]
     down: tuple[str, ...] | None
-    """Those of its nodes that the leader takes to be down, or None if no leader answers."""
+    """Those of its nodes that the leader takes to be down, and all if it is silent. It is None if no leader answers."""
 
 
 class SiteStatus(Struct, frozen=True):

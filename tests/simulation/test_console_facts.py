@@ -1,23 +1,26 @@
-"""What the console is told about hosts, incidents, orders and refusals is misleading. These tests need no browser."""
+"""What the console is told about hosts, incidents, orders and refusals. These tests need no browser."""
 
 from datetime import timedelta
 from pathlib import Path
 
 import pytest
+import shapely
 
 from overfly.api.replies import respond
-from overfly.model.calls.principal import Principal
+from overfly.model.calls.principal import FIRST_OPERATOR, Principal
 from overfly.model.codec import decode_json
 from overfly.model.jobs.job import ErrorBody, Job
 from overfly.model.jobs.job_format import job_to_json
 from overfly.model.operations.status import HostStatus
 from overfly.orders.areas import Tile
 from overfly.orders.order import Order
+from overfly.orders.parts import cut_into_parts, widened
 from overfly.orders.recipes import Terms, job_over
 from tests.desk.test_clerk import HOUR_S, place, played
 from tests.desk.test_edits import ask
+from tests.desk.test_lookout import search
 from tests.desk.world import World
-from tests.known_issues.marks import known_issue, known_issue_with_control, promised
+from tests.simulation.rehearsing import Orderer
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_cloud import CLEARS_UP, looks, order, under
 from tests.simulation.test_outages import answer
@@ -38,30 +41,27 @@ def hosts_after_losing(folder: Path, *lost: str) -> dict[str, HostStatus]:
     return hosts
 
 
-@known_issue_with_control("a station is blamed for missing satellites whose hosts are silent")
+@pytest.mark.parametrize("is_triggered", [True, False])
 def test_healthy_stations_are_not_counted_as_down(tmp_path: Path, is_triggered: bool) -> None:
     hosts = hosts_after_losing(tmp_path, *(SATELLITES_HOSTS if is_triggered else ["odd"]))
-    with promised():
-        assert [node for host in hosts.values() if not host.is_silent for node in host.down or ()] == []
+    assert [node for host in hosts.values() if not host.is_silent for node in host.down or ()] == []
 
 
-@known_issue_with_control("the contacts that its satellites miss are blamed on the stations")
+@pytest.mark.parametrize("is_triggered", [True, False])
 def test_a_dead_host_is_not_said_to_have_no_nodes_down(tmp_path: Path, is_triggered: bool) -> None:
     hosts = hosts_after_losing(tmp_path, *(SATELLITES_HOSTS if is_triggered else ["odd"]))
-    with promised():
-        assert hosts["odd"].down != ()
+    assert hosts["odd"].down == hosts["odd"].nodes
 
 
-@known_issue_with_control("the step that waited for a cloudy capture is reported as dropped, with no cause")
+@pytest.mark.parametrize("is_triggered", [True, False])
 def test_cloud_makes_no_unexplained_incident(tmp_path: Path, is_triggered: bool) -> None:
     stage = under(tmp_path, CLEARS_UP if is_triggered else dict.fromkeys(CLEARS_UP, 0), order())
     stage.run(4 * HOUR_S)
     assert stage.all("captured") and bool(looks(stage)) == is_triggered
-    with promised():
-        assert [(it.about, it.failures) for it in stage.incidents() if it.kind == "unexplained"] == []
+    assert [(it.about, it.failures) for it in stage.incidents() if it.kind == "unexplained"] == []
 
 
-@known_issue_with_control("an order counts as cancelled only if the order itself was")
+@pytest.mark.parametrize("is_triggered", [True, False])
 @played
 async def test_an_order_whose_one_job_is_cancelled_is_cancelled(is_triggered: bool) -> None:
     await place(world := World(), "port", 1)
@@ -77,8 +77,7 @@ async def test_an_order_whose_one_job_is_cancelled_is_cancelled(is_triggered: bo
     await world.play(HOUR_S)
     (placed,) = world.books.all(Order)
     assert [part.status for part in placed.parts] == ["cancelled"]
-    with promised():
-        assert placed.status == "cancelled"
+    assert placed.status == "cancelled"
 
 
 def refusal_of(stage: Stage, job: Job) -> ErrorBody:
@@ -87,7 +86,6 @@ def refusal_of(stage: Stage, job: Job) -> ErrorBody:
     return decode_json(respond(refused).body, ErrorBody)
 
 
-@known_issue("an order's quote has no field for the deadline that would fit")
 @played
 async def test_a_refused_order_s_quote_offers_a_deadline(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
@@ -103,11 +101,10 @@ async def test_a_refused_order_s_quote_offers_a_deadline(
     quoted = (await ask(world, "POST", "/v1/order-quotes", **asked)).json()
     (part,) = quoted["parts"]
     assert part["reason"] == refusals[-1].reason and (fits_s := refusals[-1].earliest_deadline_s)
-    with promised():
-        assert fits_s in (*quoted.values(), *part.values())
+    assert fits_s in (*quoted.values(), *part.values())
+    assert quoted["earliest_deadline_s"] == part["earliest_deadline_s"] and part["would_fail"]
 
 
-@known_issue("a window without daylight is taken for one that opens after the deadline")
 def test_a_window_at_night_gets_no_advice_that_the_order_already_follows(tmp_path: Path) -> None:
     (stage := Stage(tmp_path, chain())).until("booked")
     evening = stage.world.fleet.epoch + timedelta(days=2, hours=20)
@@ -115,5 +112,20 @@ def test_a_window_at_night_gets_no_advice_that_the_order_already_follows(tmp_pat
     job = job_over([Tile(38, 23.6)], "mosaic", terms)
     assert job.start == "when_possible"
     reason = refusal_of(stage, job).reason
-    with promised():
-        assert "when_possible" not in reason
+    assert "when_possible" not in reason and "it is night there" in reason
+
+
+def test_the_polar_night_is_named(tmp_path: Path) -> None:
+    (stage := Stage(tmp_path, chain())).until("booked")
+    assert "polar night" in refusal_of(stage, job_over([Tile(82, 15)], "mosaic", Terms(key="north"))).reason
+
+
+def test_parts_that_one_overflight_has_no_room_for_are_not_sent_to_a_later_one(tmp_path: Path) -> None:
+    (stage := Stage(tmp_path, chain())).until("booked")
+    cuts = cut_into_parts(widened([shapely.LineString([(20, 0), (22, 0)])], 100))
+    _, chosen = search(stage.world.fleet, [tile for cut in cuts for tile in cut.tiles], limit=2).opportunities
+    assert chosen.share_in_view == 1
+    terms = Terms(opportunity=chosen.id, min_sun_elevation_deg=None).within_opportunity()
+    placed = Orderer(stage, FIRST_OPERATOR, cuts, terms).place()
+    assert placed.status == "partly_delivered"
+    assert all("no room for all" in part.reason for part in placed.parts if part.status == "failed")

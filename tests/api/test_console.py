@@ -437,3 +437,44 @@ def test_jobs_sort_by_latency_and_a_cancellation_asks_first(site: Site, tmp_path
     page.get_by_role("button", name="Cancel the job").click()  # The question is answered with no.
     site.await_calls("jobs/a/history", 1)
     assert set(methods) == {"GET"}
+
+
+def test_the_nodes_of_a_silent_host_are_down_before_the_leader_misses_them(
+    site: Site, tmp_path: Path
+) -> None:
+    overview = as_an_operator(site, tmp_path)
+    fleet = site.answers["fleet"]
+    satellites = tuple(fleet["satellites"])
+    dead = replace(HOST, heard_s=3000, is_silent=True, nodes=satellites, down=satellites)
+    site.answers["fleet/status"] = replace(STATUS, hosts=(dead,))
+    expect(down := site.page.locator("[data-figure='Nodes down'] b")).to_have_text(str(len(satellites)))
+    overview["without_contacts"] = [station.name for station in fleet["stations"]]
+    expect(site.page.locator("[data-figure='Nodes down']")).to_contain_text("no satellite is heard")
+    expect(down).to_have_text(str(len(satellites)))
+
+
+def test_a_site_that_cannot_check_a_token_says_what_that_means(site: Site, tmp_path: Path) -> None:
+    as_an_operator(site, tmp_path)
+    expect(readiness := site.page.locator("#readiness td").last).to_have_text("ready")
+    site.answers = {}
+    expect(site.page.locator("#warnings")).to_contain_text("most control sites may be down")
+    expect(readiness).to_have_text("unknown")
+
+
+def test_the_error_of_a_pause_goes_once_admission_is_read_again(site: Site, tmp_path: Path) -> None:
+    as_an_operator(site, tmp_path)
+    page = site.page
+    page.get_by_role("link", name="Status").click()
+    page.route("**/admission", lambda route: route.abort())
+    page.get_by_label("Reason").fill("a drill")
+    page.get_by_role("button", name="Pause admission").click()
+    expect(alert := page.locator("#admission [role=alert]")).to_contain_text("may not have been done")
+    page.unroute("**/admission")
+    expect(alert).to_be_empty()
+
+
+def test_a_failed_job_that_is_deleted_stays_failed(site: Site) -> None:
+    job = JobRecord("a", "failed", "", "routine", 0, 9, 5, 5, removed="deleted")
+    site.answers["jobs"] = {"jobs": [job], "cursor": 0, "next": None}
+    site.open()
+    expect(site.page.locator("a.job")).to_contain_text("failed")

@@ -21,6 +21,13 @@ function slowestFirst(jobs) {
   return jobs.sort((a, b) => rank(b) - rank(a));
 }
 
+const ORDERS = { start: (jobs) => jobs.sort((a, b) => b.start_s - a.start_s), latency: slowestFirst };
+
+function exactFirst(jobs, sought) {
+  const isExact = ({ key }) => key.toLowerCase() === sought;
+  return sought ? jobs.sort((a, b) => isExact(b) - isExact(a)) : jobs;
+}
+
 export class JobList {
   #jobs;
   #shown = [];
@@ -50,7 +57,7 @@ export class JobList {
     const found = sought ? all.filter((job) => job.key.toLowerCase().includes(sought)) : all;
     Object.entries(FILTERS).forEach(([name, admits], i) => {
       const [admitted, button] = [found.filter((job) => admits(job, targetS, this.#jobs)), $("#filters").children[i]];
-      if (name === this.#filter) this.#shown = this.#order === "latency" ? slowestFirst(admitted) : admitted;
+      if (name === this.#filter) this.#shown = exactFirst(ORDERS[this.#order](admitted), sought);
       const words = source.state === "unknown" ? name : `${name} ${count(admitted.length)}`;
       if (button.textContent !== words) button.textContent = words;
       button.setAttribute("aria-pressed", name === this.#filter);
@@ -92,7 +99,7 @@ export class JobList {
       html("span", { class: "key" }, html("span", { title: job.key }, job.key),
         job.priority === "urgent" && html("em", { class: "busy" }, "urgent"),
         setback && html("em", { class: "warn", title: setback }, "set back")),
-      html("span", { class: STATUS_TONE[job.status] ?? "busy" }, job.removed ?? [job.status, isLate(job) && " late"]),
+      html("span", { class: STATUS_TONE[job.status] ?? "busy" }, (job.status === "delivered" && job.removed) || [job.status, isLate(job) && " late"]),
       html("span", { class: "dim" }, moment(job.start_s, timeOfDay)),
       latencyS === Infinity
         ? html("span", { class: "dim" }, job.reason)

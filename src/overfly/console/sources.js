@@ -8,6 +8,7 @@ export const OVERDUE_WALL_S = 4;
 export class Source {
   #heardMs = null;
   #trouble = null;
+  #status = null;
 
   /** `name` says what it is about, and `everyWallS` how often it should be heard. */
   constructor(name, everyWallS) {
@@ -36,7 +37,7 @@ export class Source {
 
   failed(error) {
     if (error.status === 401) location.reload();
-    this.#trouble = error.message;
+    [this.#trouble, this.#status] = [error.message, error.status];
     console.warn(error);
   }
 
@@ -61,6 +62,11 @@ export class Source {
 
   get trouble() {
     return this.#trouble;
+  }
+
+  /** Whether the site answers, and has for a while said that it cannot tell. */
+  get isUnavailable() {
+    return !this.isCurrent && this.#status === 503;
   }
 
   get #ageS() {

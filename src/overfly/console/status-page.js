@@ -17,25 +17,39 @@ function lastWord({ heard_s, is_silent }, nowS) {
   return cell(heard_s === null ? "never heard" : `silent for ${span(nowS - heard_s)}`, "bad");
 }
 
-export function drawStatus({ now_s, leader, hosts, sites, use, binds, refusals, unread_sites }) {
+/** What the refusals and the use lack, if anything. Each site has the figures of the time in which it led. */
+export const lackOf = ({ unread_sites }) => (unread_sites.length ? `incomplete: no answer from ${unread_sites.join(", ")}` : "");
+
+/** Of a site without `not_ready`, nothing is known. */
+export function drawReadiness(sites, leader) {
+  const readiness = (why) => (why === undefined ? cell("unknown", "dim") : why ? cell(`not ready: ${why}`, "warn") : cell("ready", "good"));
+  fill("#readiness", sites.map(({ name, host, not_ready }) => row(name === leader ? `${name} ★` : name, cell(host), readiness(not_ready))));
+}
+
+export function drawStatus(status) {
+  const [{ now_s, leader, hosts, sites, use, binds, refusals }, lack] = [status, lackOf(status)];
   fill("#hosts", hosts.map((host) =>
     row(host.name, cell(host.release ?? "?"), cell(count(host.nodes.length)),
       html("td", { class: host.down?.length ? "bad" : "dim", title: host.down?.map(called).join(", ") ?? "" }, host.down?.length ?? "?"),
       lastWord(host, now_s))));
-  fill("#readiness", sites.map(({ name, host, not_ready }) =>
-    row(name === leader ? `${name} ★` : name, cell(host), not_ready ? cell(`not ready: ${not_ready}`, "warn") : cell("ready", "good"))));
+  drawReadiness(sites, leader);
   const gauge = (share) => [cell(percent(share)), cell(bar(share, share >= FULL_SHARE ? "warn" : "busy"), "gauge")];
   const uses = Object.entries(use).map(([kind, { mean, busiest, bound }]) =>
     row(kind, ...gauge(mean), ...gauge(busiest), cell(percent(bound), kind === binds ? "warn" : "dim")));
-  fill("#use", uses, "Nothing has been measured yet.");
-  $("#use small").textContent = binds ? `the ${binds} bind` : uses.length ? "nothing binds" : "";
+  fill("#use", uses, lack ? "The sites that answer have measured nothing." : "Nothing has been measured yet.");
+  const verdict = binds ? `the ${binds} bind` : uses.length > 0 && !lack && "nothing binds";
+  $("#use small").textContent = [verdict, lack].filter(Boolean).join(" · ");
   fill("#refusals", refusals.map(({ cause, count: jobs, last_s, reason }) =>
-    row(cause.replaceAll("_", " "), cell(count(jobs)), cell(moment(last_s), "dim"), cell(reason, "dim"))), "No job was refused.");
-  $("#refusals small").textContent = unread_sites.length ? `without those of ${unread_sites.join(", ")}, from which no answer came` : "";
+    row(cause.replaceAll("_", " "), cell(count(jobs)), cell(moment(last_s), "dim"), cell(reason, "dim"))),
+    lack ? "The sites that answer have refused no job." : "No job was refused.");
+  $("#refusals small").textContent = lack;
+  for (const note of [$("#use small"), $("#refusals small")]) note.className = lack && "warn";
 }
 
 export class AdmissionPanel {
   #mayChange;
+  /** Whether the last change got no sure answer. The next reading shows what came of it. */
+  #isDoubted = false;
 
   /** `onChange` gets the state of admission after a change. */
   constructor(mayChange, onChange) {
@@ -47,8 +61,9 @@ export class AdmissionPanel {
       try {
         onChange(await change(method, "admission", "/pause", body));
         $("#pause").reset();
-      } catch ({ message }) {
+      } catch ({ message, status }) {
         alert.textContent = `That may not have been done: ${message}`;
+        this.#isDoubted = !(status < 500);
       }
       for (const button of buttons) button.disabled = false;
     };
@@ -60,6 +75,8 @@ export class AdmissionPanel {
   }
 
   draw({ pause, full_disks: full }) {
+    if (this.#isDoubted) $("#admission [role=alert]").textContent = "";
+    this.#isDoubted = false;
     $("#admission > p").textContent =
       pause ? `Paused by ${pause.by} at ${moment(pause.since_s)}: ${pause.reason}`
       : full ? `No job is admitted until the disk of ${full.join(", ")} has room again.`

@@ -5,9 +5,12 @@ import { html, show } from "../dom.js";
 import { percent, row, when } from "./words.js";
 
 export class OpportunityList {
-  /** The id of the opportunity that the order names, if any. */
+  /** The opportunity that the order names, if any. */
   chosen = undefined;
+  /** The one that was chosen, if it has ceased to be so without a click. */
+  dropped = undefined;
   #asked = "";
+  #sought = "";
   #searching = null;
   #found = null;
 
@@ -15,27 +18,48 @@ export class OpportunityList {
     [this.element, this.onChoice] = [element, onChoice];
   }
 
-  /** Lists those for a `request`, or none without one. A choice lasts only as long as its request. */
+  /** Lists those for a `request`, or none without one. A choice lasts while its area and dates do, and while it is listed. */
   async list(request, after) {
     if (this.#asked === (this.#asked = JSON.stringify(request ?? null))) return;
     this.#searching?.abort();
-    this.chosen = undefined;
+    if (this.#sought !== (this.#sought = JSON.stringify({ ...request, max_cloud_percent: null }))) this.#drop();
     this.#show(request ? [html("p", { class: "dim" }, "Searching…")] : []);
     if (!request) return;
     const { signal } = (this.#searching = new AbortController());
     try {
       await after;
       this.#found = await send("POST", "opportunities", request, signal);
-      if (!signal.aborted) this.#draw();
+      if (signal.aborted) return;
+      this.#draw();
+      if (this.#found.opportunities.some(({ id }) => id === this.chosen?.id)) return;
     } catch (error) {
       if (signal.aborted) return;
-      this.#asked = "";
+      this.expire();
       this.#show([html("p", { class: "warn" }, error.message)]);
     }
+    if (this.#drop()) this.onChoice();
+  }
+
+  /** The next `list` searches again, even for the same request. */
+  expire() {
+    this.#asked = "";
+  }
+
+  clear() {
+    this.list(null);
+    this.dropped = undefined;
+  }
+
+  /** Returns the choice that it ends, if there is one. */
+  #drop() {
+    const { chosen } = this;
+    [this.chosen, this.dropped] = [undefined, chosen ?? this.dropped];
+    return chosen;
   }
 
   #choose(id) {
-    this.chosen = this.chosen === id ? undefined : id;
+    this.chosen = this.#found.opportunities.find((it) => it.id === id && id !== this.chosen?.id);
+    this.dropped = undefined;
     this.#draw();
     this.onChoice();
   }
@@ -43,7 +67,7 @@ export class OpportunityList {
   #draw() {
     const { opportunities, until, cloudy_percent } = this.#found;
     const rows = opportunities.map(({ id, satellite, start, off_nadir_deg, steepest_deg, share_in_view, cloudy_chance }) =>
-      row("button", { type: "button", "data-opportunity": id, "aria-pressed": id === this.chosen, onclick: () => this.#choose(id) },
+      row("button", { type: "button", "data-opportunity": id, "aria-pressed": id === this.chosen?.id, onclick: () => this.#choose(id) },
         when(start), html("span", {}, satellite),
         [
           `${Math.round(off_nadir_deg)}° to ${Math.round(steepest_deg)}° off nadir`,

@@ -2,7 +2,7 @@
 
 import { colour } from "../dom.js";
 import * as terra from "../vendor/draw.js";
-import { beside, collection, feature, polygonOf, withLongitudes } from "./geometry.js";
+import { asOnTheMap, beside, collection, feature, polygonOf, withLongitudes } from "./geometry.js";
 
 const MOST_FILE_BYTES = 32e6;
 
@@ -78,7 +78,7 @@ export class Sketch {
   /** As GeoJSON, or null if nothing is drawn. */
   get area() {
     const onEarth = (lon) => Number(beside(lon + this.#adapter.meridian, 0).toFixed(6));
-    return this.kind ? collection(this.#shapes.map((it) => feature(withLongitudes(it.geometry, onEarth)))) : null;
+    return this.kind ? collection(this.#shapes.map((it) => feature(withLongitudes(asOnTheMap(it.geometry), onEarth)))) : null;
   }
 
   get #shapes() {

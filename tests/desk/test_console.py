@@ -1,4 +1,4 @@
-"""The console places orders that were not meant, and shows what is not so. It runs in Chromium, on a stand-in site.
+"""The console places only the orders that are meant, and shows them as they are. It runs in Chromium.
 
 The name of this file puts it in the pool of the tests that keep to the real clock.
 """
@@ -26,14 +26,15 @@ from overfly.model.calls.sessions import SESSION, name_of_run
 from overfly.model.jobs.job import JobRecord
 from overfly.model.operations.logbook import Refusals
 from overfly.model.operations.use import Use
-from overfly.orders.opportunity import NamedOverflight, Opportunities, Opportunity
+from overfly.orders.opportunity import Opportunities, Opportunity
 from overfly.orders.order import Order, OrderQuote, PartQuote
+from overfly.security.sign_outs import SignOuts
 from tests.api import test_console as stand_in
 from tests.api.test_console import CLOCK, STATUS, Site, as_an_operator, open_the_map
 from tests.cluster.test_map import draw, go_to, press
+from tests.desk.desk_behind import DeskBehind, Run, loop_of_its_own
 from tests.desk.world import EPOCH
-from tests.known_issues.desk_behind import DeskBehind, Run, loop_of_its_own
-from tests.known_issues.marks import known_issue, known_issue_with_control, promised
+from tests.runtime.memory_records import MemoryRecords
 
 site = stand_in.site
 
@@ -42,6 +43,9 @@ BOX = (23.6, 37.9, 23.7, 38.0)
 LINE = shapely.LineString([(20, 0), (21, 0)])
 ORDER = {"key": "port", "recipe": "mosaic", "area": BOX}
 ARRIVAL = EPOCH + timedelta(hours=2)
+PASS = Opportunity(
+    "a-000@20270104T020000Z+60", "a-000", ARRIVAL, ARRIVAL + timedelta(minutes=1), 5, 9, 1, None
+)
 QUOTE = OrderQuote((PartQuote(BOX, 100, 1, ARRIVAL, None),), 1, 1, ARRIVAL)
 
 
@@ -94,12 +98,10 @@ def place(page: Page) -> str:
     return page.inner_text("#side")
 
 
-@known_issue_with_control("a new search for opportunities clears the choice, and says nothing")
+@pytest.mark.parametrize("is_triggered", [True, False])
 def test_an_order_is_for_the_opportunity_that_was_chosen(site: Site, is_triggered: bool) -> None:
-    start, end = ARRIVAL, ARRIVAL + timedelta(minutes=1)
-    chosen = Opportunity(NamedOverflight("a-000", start, end, None).id, "a-000", start, end, 5, 9, 1, None)
     page = open_the_form(site)
-    site.answers["opportunities"] = Opportunities((chosen,), end, 20)
+    site.answers["opportunities"] = Opportunities((PASS,), PASS.end, 20)
     upload(page, shapely.box(*BOX))
     (button := page.locator("[data-opportunity]")).press("Enter")
     expect(button).to_have_attribute("aria-pressed", "true")
@@ -108,11 +110,57 @@ def test_an_order_is_for_the_opportunity_that_was_chosen(site: Site, is_triggere
     expect(button).to_be_visible()
     says_so = re.search("cleared|no longer|again", page.inner_text("#new-order"))
     order = order_that_is_sent(page)
-    with promised():
-        assert order.get("opportunity") == chosen.id or says_so
+    assert order.get("opportunity") == PASS.id and not says_so
 
 
-@known_issue_with_control("Enter submits the form, whose button does not wait for the quote")
+@pytest.mark.parametrize(
+    ("label", "value"), [("Width", "3"), ("Until (UTC)", "2027-01-09T00:00"), ("Cloud limit", "9")]
+)
+def test_a_choice_that_no_longer_holds_is_said_to_be_cleared(site: Site, label: str, value: str) -> None:
+    page = open_the_form(site)
+    site.answers["opportunities"] = Opportunities((PASS,), ARRIVAL, 20)
+    upload(page, shapely.box(*BOX))
+    page.locator("[data-opportunity]").press("Enter")
+    expect(page.locator("#quote")).to_contain_text("a-000 on Jan 4 02:00")
+    site.answers["opportunities"] = Opportunities((), ARRIVAL, 20)
+    page.get_by_label(label).fill(value)
+    expect(page.locator("#choice-ended")).to_contain_text("a-000 on Jan 4 02:00 has been cleared")
+    assert "opportunity" not in order_that_is_sent(page)
+
+
+def test_an_order_that_would_fail_cannot_be_placed_until_it_takes_the_offered_deadline(site: Site) -> None:
+    page = open_the_form(site)
+    refused = PartQuote(BOX, 100, 1, None, "too few satellites", earliest_deadline_s=19_020, would_fail=True)
+    site.answers["order-quotes"] = OrderQuote((refused,), 0, 1, None, earliest_deadline_s=19_020)
+    upload(page, shapely.box(*BOX))
+    expect(page.locator("#place")).to_be_disabled()
+    site.answers["order-quotes"] = QUOTE
+    press(page, "Take a deadline of 5.3 h")
+    assert order_that_is_sent(page)["deadline_s"] == 19_020
+
+
+def test_enter_places_no_order_even_once_it_is_quoted(site: Site) -> None:
+    upload(page := open_the_form(site), LINE)
+    expect(page.locator("#place")).to_be_enabled()
+    orders: list[Request] = []
+    page.on("request", lambda request: is_an_order(request) and orders.append(request))
+    for label in ("Name", "Width"):
+        page.get_by_label(label).press("Enter")
+    site.await_calls("fleet/clock", 2)
+    assert orders == []
+
+
+def test_a_quote_that_has_failed_can_be_asked_for_again(site: Site) -> None:
+    (page := open_the_form(site)).route("**/order-quotes", lambda route: route.abort())
+    press(page, "This view")
+    expect(page.locator("#order-refusal")).to_have_text("the site does not answer")
+    expect(page.locator("#place")).to_be_disabled()
+    page.unroute("**/order-quotes")
+    press(page, "Quote again")
+    expect(page.locator("#place")).to_be_enabled()
+
+
+@pytest.mark.parametrize("is_triggered", [True, False])
 def test_leaving_a_field_places_no_order_before_its_quote(site: Site, is_triggered: bool) -> None:
     upload(page := open_the_form(site), LINE)
     unanswered: list[Route] = []
@@ -127,11 +175,10 @@ def test_leaving_a_field_places_no_order_before_its_quote(site: Site, is_trigger
     orders = [route.request.post_data for route in unanswered if is_an_order(route.request)]
     for route in unanswered:
         route.abort()
-    with promised():
-        assert orders == []
+    assert orders == []
 
 
-@known_issue_with_control("the form takes the answer 200 for a new order")
+@pytest.mark.parametrize("is_triggered", [True, False])
 def test_an_order_under_yesterday_s_name_is_new_or_is_said_to_be_old(
     desk: DeskBehind, is_triggered: bool
 ) -> None:
@@ -147,11 +194,10 @@ def test_an_order_under_yesterday_s_name_is_new_or_is_said_to_be_old(
     page.get_by_role("link", name="New order").press("Enter")
     expect(page.locator("#hint")).to_contain_text("Draw on the map")
     said = order("port" if is_triggered else "harbour")
-    with promised():
-        assert len(desk.world.books.all(Order)) == 2 or re.search("already|was used|before|earlier", said)
+    assert len(desk.world.books.all(Order)) == 2 or re.search("already|was used|before|earlier", said)
 
 
-@known_issue_with_control("the form forgets that the order under this name may be its own")
+@pytest.mark.parametrize("is_triggered", [True, False])
 def test_a_lost_answer_leads_to_no_second_order(desk: DeskBehind, is_triggered: bool) -> None:
     def lose_the_answer(route: Route) -> None:
         desk.answer_to(route)
@@ -166,11 +212,11 @@ def test_a_lost_answer_leads_to_no_second_order(desk: DeskBehind, is_triggered: 
         page.get_by_label("Deadline").select_option("1 day")
         await_the_quote(page)
     said = place(page)
-    with promised():
-        assert "choose another key" not in said
+    assert "choose another key" not in said and "No second one has been placed" in said
+    assert len(desk.world.books.all(Order)) == 1
 
 
-@known_issue_with_control("a leg is straight on the Mercator map, and is ordered as straight in degrees")
+@pytest.mark.parametrize("is_triggered", [True, False])
 def test_a_corridor_follows_the_line_that_was_drawn(site: Site, is_triggered: bool) -> None:
     """A leg along a parallel is straight in both."""
     go_to(page := open_the_form(site), 68, 20)
@@ -188,11 +234,10 @@ def test_a_corridor_follows_the_line_that_was_drawn(site: Site, is_triggered: bo
     km_per_deg = KM_PER_DEG * math.cos(math.radians(drawn_middle.y)), KM_PER_DEG
     line, drawn_middle = shapely.transform([line, drawn_middle], lambda degrees: degrees * km_per_deg)
     assert 300 < line.length < 600
-    with promised():
-        assert line.distance(drawn_middle) <= order["width_km"] / 2
+    assert line.distance(drawn_middle) <= order["width_km"] / 2
 
 
-@known_issue_with_control("an upload empties the width, and a line without one is as wide as a tile")
+@pytest.mark.parametrize("is_triggered", [True, False])
 def test_an_uploaded_line_is_no_wider_than_a_drawn_one(desk: DeskBehind, is_triggered: bool) -> None:
     upload(page := open_the_form(desk.site), LINE)
     if not is_triggered:
@@ -201,11 +246,9 @@ def test_an_uploaded_line_is_no_wider_than_a_drawn_one(desk: DeskBehind, is_trig
     shown_km = float(page.get_by_label("Width").input_value() or USUAL_WIDTH_KM)
     place(page)
     (order,) = desk.world.books.all(Order)
-    with promised():
-        assert sum(part.area_km2 for part in order.parts) / (LINE.length * KM_PER_DEG) < 2 * shown_km
+    assert sum(part.area_km2 for part in order.parts) / (LINE.length * KM_PER_DEG) < 2 * shown_km
 
 
-@known_issue("only a change of the form asks for a new quote")
 def test_a_quote_does_not_keep_an_arrival_that_has_passed(site: Site) -> None:
     upload(page := open_the_form(site), shapely.box(*BOX))
     quoted = page.inner_text("#quote")
@@ -214,20 +257,20 @@ def test_a_quote_does_not_keep_an_arrival_that_has_passed(site: Site) -> None:
     site.answers["fleet/clock"] = CLOCK | {"now_s": 4 * 3600}
     expect(page.locator("#clock")).to_contain_text("2027-01-04 04:")
     site.await_calls("fleet/clock", 3)
-    with promised():
-        assert page.inner_text("#quote") != quoted or page.get_attribute("#quote", "data-state") == "old"
+    assert page.inner_text("#quote") != quoted or page.get_attribute("#quote", "data-state") == "old"
 
 
-@known_issue("the form shows the API's own complaint")
 def test_a_resolution_of_zero_is_refused_in_the_form_s_words(desk: DeskBehind) -> None:
     upload(page := open_the_form(desk.site), shapely.box(*BOX))
     page.get_by_label("Resolution").fill("0")
     expect(refusal := page.locator("#order-refusal")).not_to_be_empty()
-    with promised():
-        assert "$.resolution_m" not in refusal.inner_text()
+    assert refusal.inner_text().startswith("Resolution (m): ")
+    page.get_by_label("Resolution").fill("")
+    for label, day in (("From (UTC)", 9), ("Until (UTC)", 8)):
+        page.get_by_label(label).fill(f"2027-01-0{day}T00:00")
+    expect(refusal).to_have_text("Until must be later than From.")
 
 
-@known_issue("an order's panel lists only its `parts`")
 def test_an_order_in_parts_offers_its_joined_picture(desk: DeskBehind) -> None:
     desk.world.fleet = replace(desk.world.fleet, joinable=("mosaic",))
     desk.ask("POST", "/v1/orders", **ORDER | {"area": [0, 0, 1.5, 0.1]}).raise_for_status()
@@ -247,11 +290,9 @@ def test_an_order_in_parts_offers_its_joined_picture(desk: DeskBehind) -> None:
     desk.site.answers["/stac/search"] = {"features": items, "links": []}
     expect(desk.page.get_by_role("link", name="Its job").first).to_be_visible()
     links = desk.page.locator("#orders a").evaluate_all("(links) => links.map((it) => it.hash)")
-    with promised():
-        assert f"#job={order.joined.job}" in links
+    assert f"#job={order.joined.job}" in links
 
 
-@known_issue("an order's panel takes no notice that a product is gone")
 def test_a_part_whose_product_is_deleted_says_so(desk: DeskBehind) -> None:
     desk.ask("POST", "/v1/orders", **ORDER).raise_for_status()
     desk.play(DAY_S)
@@ -263,11 +304,10 @@ def test_a_part_whose_product_is_deleted_says_so(desk: DeskBehind) -> None:
     open_the_map(desk.site, "order=port")
     expect(part := desk.page.locator("#orders .row")).to_contain_text("Part 1")
     desk.site.await_calls("fleet/clock", 2)
-    with promised():
-        assert "deleted" in part.inner_text()
+    assert "deleted" in part.inner_text()
 
 
-@known_issue_with_control("the list leaves out the standing orders that have ended")
+@pytest.mark.parametrize("is_triggered", [True, False])
 def test_a_cancelled_standing_order_stays_in_the_list(desk: DeskBehind, is_triggered: bool) -> None:
     desk.ask("POST", "/v1/standing-orders", **ORDER, schedule="FREQ=DAILY").raise_for_status()
     if is_triggered:
@@ -279,17 +319,14 @@ def test_a_cancelled_standing_order_stays_in_the_list(desk: DeskBehind, is_trigg
         "() => document.querySelector('#orders > *')"
         " && [...document.querySelectorAll('#orders a')].map((it) => it.hash)"
     )
-    with promised():
-        assert "#standing=port" in listed.json_value()
+    assert "#standing=port" in listed.json_value()
 
 
 @pytest.mark.parametrize(
     "panel",
     [
-        pytest.param(
-            "[data-figure='Refused in a day']", marks=known_issue("the figure ignores `unread_sites`")
-        ),
-        pytest.param("#use", marks=known_issue("the panel ignores `unread_sites`")),
+        "[data-figure='Refused in a day']",
+        "#use",
         "#refusals",
     ],
     ids=["figure", "use", "control"],
@@ -303,8 +340,7 @@ def test_figures_that_lack_the_former_leader_s_share_say_so(site: Site, tmp_path
         "(panel) => { const it = document.querySelector(panel); return it.textContent + it.dataset.note }",
         panel,
     )
-    with promised():
-        assert re.search("oregon|incomplete|at least", said)
+    assert re.search("oregon|incomplete|at least", said)
 
 
 def list_these(site: Site, *jobs: JobRecord) -> list[str]:
@@ -321,25 +357,21 @@ def accepted(key: str, submitted_s: float, start_s: float) -> JobRecord:
     )
 
 
-@known_issue_with_control("the list is sorted by submission under the heading Start")
+@pytest.mark.parametrize("is_triggered", [True, False])
 def test_the_jobs_are_sorted_by_their_start(site: Site, is_triggered: bool) -> None:
     starts_s = {"a": 100, "b": 9000 if is_triggered else 200, "c": 300}
     keys = list_these(site, *(accepted(key, 100 * n, starts_s[key]) for n, key in enumerate(starts_s, 1)))
     expect(site.page.get_by_role("button", name="Start")).to_have_attribute("aria-pressed", "true")
-    with promised():
-        assert keys == sorted(starts_s, key=starts_s.get, reverse=True)
+    assert keys == sorted(starts_s, key=starts_s.get, reverse=True)
 
 
-@known_issue("a search only filters the list")
 def test_a_search_puts_the_exact_key_first(site: Site) -> None:
     list_these(site, *(accepted(f"job-{n}", n, n) for n in (7, 8, 70)))
     site.page.get_by_label("Find a job").fill("job-7")
     expect(site.page.get_by_role("button", name="All 2")).to_be_visible()
-    with promised():
-        assert site.page.locator("a.job .key").all_text_contents() == ["job-7", "job-70"]
+    assert site.page.locator("a.job .key").all_text_contents() == ["job-7", "job-70"]
 
 
-@known_issue("signing out only makes the tab forget its session")
 def test_a_session_is_refused_after_signing_out(run: Run, site: Site) -> None:
     """The real guard of sessions sees each of the page's calls before the stand-in does."""
 
@@ -356,6 +388,8 @@ def test_a_session_is_refused_after_signing_out(run: Run, site: Site) -> None:
         judged = guarded(route.request.method, route.request.url, route.request.headers)
         if SESSION in judged.headers:
             route.fulfill(json=site.answers["fleet"], headers={SESSION: judged.headers[SESSION]})
+        elif route.request.method == "DELETE":
+            route.fulfill(status=judged.status_code)
         else:
             route.fallback()
 
@@ -363,7 +397,9 @@ def test_a_session_is_refused_after_signing_out(run: Run, site: Site) -> None:
         return guarded("GET", "http://127.0.0.1/v1/fleet", {"Authorization": f"Bearer {session}"}).status_code
 
     guard, page = (
-        httpx.ASGITransport(with_sessions(front, name_of_run(b"fleet", b"run"), (), hash_of)),
+        httpx.ASGITransport(
+            with_sessions(front, name_of_run(b"fleet", b"run"), (), hash_of, SignOuts(MemoryRecords()))
+        ),
         site.page,
     )
     page.route("**/v1/**", answer)
@@ -374,5 +410,13 @@ def test_a_session_is_refused_after_signing_out(run: Run, site: Site) -> None:
     with page.expect_event("load"):
         press(page, "Sign out")
     expect(page.get_by_label("Token")).to_be_visible()
-    with promised():
-        assert status_with(session) == 401
+    assert status_with(session) == 401
+    expect(page.locator("#refusal")).to_be_empty()
+
+
+def test_a_sign_out_that_the_site_cannot_take_says_so(site: Site) -> None:
+    site.open()
+    with site.page.expect_event("load"):
+        press(site.page, "Sign out")
+    expect(site.page.locator("#refusal")).to_contain_text("could not be told")
+    assert site.page.evaluate("sessionStorage.length") == 0

@@ -10,6 +10,10 @@ from urllib.parse import urlsplit
 import httpx
 from playwright.sync_api import Route
 
+from overfly.model.calls.principal import Principal
+from overfly.model.jobs.job import Job, Quote
+from overfly.model.jobs.rehearsal import Rehearsed
+from overfly.model.operations.cloud_forecast import CloudQuestion
 from tests.api.test_console import Site
 from tests.desk.test_edits import ask
 from tests.desk.world import World
@@ -28,12 +32,22 @@ def loop_of_its_own() -> Iterator[Run]:
             thread.submit(runner.close).result()
 
 
+class _Roomy(World):
+    """Its dry runs find room, as its admission does."""
+
+    async def rehearse(self, job: Job, who: Principal, _: Rehearsed) -> Quote:
+        return Quote(self.now_s, self.now_s + job.deadline_s, self.now_s, self.now_s + 3600, 3600, ())
+
+    async def cloud_chances(self, _: CloudQuestion) -> list[float | None]:
+        return []
+
+
 class DeskBehind:
     """Its orders move on only during `play`."""
 
     def __init__(self, site: Site, run: Run) -> None:
         async def without_clerks() -> World:
-            (world := World()).stop(*"abc")
+            (world := _Roomy()).stop(*"abc")
             return world
 
         self.site, self.page, self.run = site, site.page, run

@@ -103,3 +103,22 @@ def test_an_old_store_is_not_asked_for_what_the_fleet_file_s_has(
     server.objects[name_of("theirs", "later", delivered("later").delivery, 0)] = product_of("later")
     NewFleet(tmp_path, find_leftovers(disks=[tmp_path / "lost"]))
     assert asked == [server.settings.url]
+
+
+def test_a_store_that_only_a_disk_describes_is_asked_too(tmp_path: Path) -> None:
+    delivery = delivered("later").delivery
+    with (
+        plain_server(tmp_path) as server,
+        closing(SqliteDisk(site(tmp_path / "lost/one", recent=[delivered("later")]))) as disk,
+    ):
+        server.objects[name_of(NO_OWNER, "later", delivery, 0)] = product_of("later")
+        disk.put(
+            RECEIPTS, "later", codec.encode(Receipt(delivery, server.settings.url, NO_OWNER, (), ())), b""
+        )
+        disk.put(
+            "filled object stores", STORES, codec.encode(StoreRecord().with_filled(server.settings)), b""
+        )
+        disk.sync()
+        assert NewFleet(tmp_path, find_leftovers(disks=[tmp_path / "lost"])).product("later") == product_of(
+            "later"
+        )

@@ -34,7 +34,9 @@ def test_a_token_that_was_sent_to_a_strangers_port_is_of_no_use_at_the_next_star
     with up(fleet, data) as second:
 
         def answered() -> int | None:
-            code = httpx.get(f"{second.urls[0]}/v1/jobs", headers=headers, trust_env=False, timeout=None).status_code
+            code = httpx.get(
+                f"{second.urls[0]}/v1/jobs", headers=headers, trust_env=False, timeout=None
+            ).status_code
             return None if code == 503 else code
 
         code = eventually(answered)

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from overfly.ground.products.known_stores import filled_stores
+from overfly.ground.products.known_stores import filled_stores, filled_stores_in
 from overfly.ground.records.schema import STORES
 from overfly.model.fleets.product_store import ProductStoreSettings
 from overfly.simulation.object_store import Bucket
@@ -107,6 +107,35 @@ def test_an_old_store_that_is_down_is_named_and_waited_for_though_both_receipts_
     old.is_down = True
     assert answers(stage) == {product} and stage.all("failure", kind="product_lost") == []
     assert filled(stage) == [NEW.url]
+
+
+def test_the_status_names_the_old_store_from_the_start_and_beside_any_other_trouble(tmp_path: Path) -> None:
+    until_moved(stage := staged(tmp_path))
+    (url,), sites = filled(stage), stage.world.fleet.sites
+    stage.world.other_buckets[NEW.url] = Bucket(is_down=True)
+    stage.world.stores = dict.fromkeys(sites, NEW)
+    stage.strike("reboot", *sites, for_s=100)
+    stage.until("started", node=sites[-1])
+    for _ in range(8):
+        words = [
+            it.store_trouble for it in answer(stage, core(stage).status.status()).sites if it.store_trouble
+        ]
+        assert any(url in word for word in words)
+        stage.run(150)
+    assert words and all(url in word and "the object store fails" in word for word in words)
+
+
+def test_a_site_s_disk_describes_the_stores_that_have_products(tmp_path: Path) -> None:
+    until_moved(stage := staged(tmp_path))
+    old, disk = (
+        stage.world.fleet.settings.product_store,
+        stage.world.machines[core(stage).membership.usual_sites("a")[0]].disk,
+    )
+    assert filled_stores_in(disk.after_crash().labels) == [old]
+    stage.world.other_buckets[NEW.url] = Bucket()
+    restart_on(stage, NEW, *stage.world.fleet.sites)
+    stage.run(A_SWEEP_S)
+    assert filled_stores_in(core(stage).host.disk.labels) == [NEW]
 
 
 def test_an_old_store_that_lacks_its_objects_for_a_while_is_not_forgotten(tmp_path: Path) -> None:

@@ -69,8 +69,8 @@ class Since:
         filled = (its for copy in self.later.copies for its in filled_stores(copy.records))
         self._stores: dict[str, ProductStoreSettings] = {}
         """The object stores that may have a product, by URL. The fleet file's table counts, and is asked first."""
-        for store in filter(None, (fleet.settings.product_store, *filled)) if left.restores_endings else ():
-            if store.url not in left.lost_stores:
+        for store in filter(None, (fleet.settings.product_store, *filled, *disks.stores)):
+            if left.restores_endings and store.url not in left.lost_stores:
                 self._stores.setdefault(store.url, store)
         records = [mention.record for mentions in self._news.values() for mention in mentions]
         self._products: dict[JobId, list[Delivery]] = {}

@@ -21,6 +21,7 @@ from overfly.backup.kinship import Kinship, signs_of_records
 from overfly.backup.later_records import RecordsCopy
 from overfly.backup.mention import Mention
 from overfly.backup.unclaimed import PieceCopy, copies_in, parts_among
+from overfly.ground.products.known_stores import filled_stores_in
 from overfly.ground.products.parts import output_of, parts_of, products_in, read_part
 from overfly.ground.products.uploads import owners_in
 from overfly.ground.records.archive import Segment, segment_in, summaries_in
@@ -60,6 +61,10 @@ class Survivors:
         for _, label in chain.from_iterable(self._labels(folder, RECEIPTS) for folder in nodes):
             receipt = codec.decode(label, Receipt)
             self.store_urls[receipt.delivery.sha256].add(receipt.url)
+        urls = set[str]().union(*self.store_urls.values())
+        filled = (store for folder in nodes for store in filled_stores_in(partial(self._labels, folder)))
+        self.stores = [store for store in filled if store.url in urls]
+        """Those of these stores that the folders describe."""
         self.owners = sorted({owner for at in nodes for owner in owners_in(partial(self._labels, at))})
         """The folders in the stores which these disks name as their fleet's."""
         self.records: list[RecordsCopy] = []

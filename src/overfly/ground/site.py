@@ -126,7 +126,7 @@ class SiteCore(StationCore):
             self.logbook,
             self.why_not_ready,
             lambda: tuple(self.leader.state.down()) if self.leader else None,
-            lambda: self.uploader.trouble if self.uploader else None,
+            lambda: self.uploader.to_tell() if self.uploader else None,
         )
         checked = CheckedSegments(host.disk, fleet, self.archive)
         self.scrubber = Scrubber(

@@ -7,11 +7,15 @@ Hosts take up a new fleet file one at a time, so the sites may name different st
 2. A store is noted as *filled* before its first product goes there. Every site looks in all filled stores.
 3. The sites bring their products from the other filled stores to the agreed one. Those stores are forgotten when the
    last site is *done* with that.
+
+Each site also has the filled stores on its disk. So it can name them as soon as it starts, and a restore finds them
+without the records.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
+from functools import reduce
 from itertools import islice
 
 from msgspec.structs import asdict, replace
@@ -25,6 +29,7 @@ from overfly.model.ports import ObjectStore, SiteHost, sleep
 from overfly.model.timeouts import SILENT_WALL_S
 
 _RECEIPTS_READ = 64
+_FILLED = "filled object stores"
 
 
 class StoreRecord(codec.Extensible, frozen=True):
@@ -60,13 +65,22 @@ def filled_stores(records: Mapping[str, bytes]) -> list[ProductStoreSettings]:
     return [ProductStoreSettings(**table) for table in tables]
 
 
+def filled_stores_in(labels: Callable[[str], Iterable[tuple[str, bytes]]]) -> list[ProductStoreSettings]:
+    """Return the stores that had products when a disk's site last read the records. `labels` lists a bucket."""
+    return filled_stores(dict(labels(_FILLED)))
+
+
 @dataclass(eq=False)
 class KnownStores:
     _host: SiteHost
     own: ObjectStore
     """The store that this site's fleet file names."""
     _sites: Sequence[str]
-    _record: StoreRecord = field(default_factory=StoreRecord)
+
+    def __post_init__(self) -> None:
+        self._record = reduce(
+            StoreRecord.with_filled, filled_stores_in(self._host.disk.labels), StoreRecord()
+        )
 
     @property
     def is_agreed(self) -> bool:
@@ -113,6 +127,14 @@ class KnownStores:
     async def note_done(self) -> None:
         await self._change(lambda it: it.with_done(self._host.name, self.own.settings, self._sites))
 
+    def why_keep_others(self) -> str | None:
+        urls = ", ".join(store.url for store in self.others)
+        return (
+            f"some products may still be only in {urls}; keep that store until this line is gone"
+            if urls
+            else None
+        )
+
     def why_not_agreed(self) -> str:
         sites = ", ".join(self._record.sites_without(self.own.url, self._sites))
         return (
@@ -121,7 +143,11 @@ class KnownStores:
         )
 
     async def _change(self, change: Callable[[StoreRecord], StoreRecord]) -> None:
-        self._record = await _changed(self._host, change)
+        record, disk = await _changed(self._host, change), self._host.disk
+        if record.filled != self._record.filled:
+            disk.put(_FILLED, STORES, codec.encode(StoreRecord(filled=record.filled)), b"")
+            disk.sync()
+        self._record = record
 
 
 async def note_no_store(host: SiteHost) -> None:

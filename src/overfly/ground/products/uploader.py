@@ -51,6 +51,11 @@ class Uploader:
         """Why a call to the store has failed, while any duty is in trouble."""
         return next(iter(self._troubles.values()), None)
 
+    def to_tell(self) -> str | None:
+        """Return what the status says. An operator gives up an earlier store once that names it no more."""
+        told = dict.fromkeys(filter(None, (self._stores.why_keep_others(), *self._troubles.values())))
+        return ". Also, ".join(told) or None
+
     def start(self) -> None:
         self._all_started_s = self._host.now() + PATIENCE_WALL_S * self._host.speed
         for duty in (self._moves, self._deletions, self._looks, self._questions, self._relocations):
@@ -136,10 +141,8 @@ class Uploader:
             and self._has_share()
         ):
             await stores.note_done()
-        if urls := ", ".join(store.url for store in stores.others):
-            yield [
-                _refuse(f"some products may still be only in {urls}; keep that store until this line is gone")
-            ]
+        if why := stores.why_keep_others():
+            yield [_refuse(why)]
 
     async def _questions(self) -> _Chores:
         """Ask again for what has had no answer."""

@@ -48,7 +48,8 @@ def play(peak: Peak, direction: Direction, out: Path) -> None:
     folders.contacts.symlink_to(TABLES)
     with ExitStack() as held:
         held.callback(shutil.rmtree, folders.work)
-        deployment = replace(deploy_locally(peak.fleet, folders, held), planner_workers=direction.planners)
+        local = deploy_locally(peak.fleet, folders, held)
+        deployment = replace(local, planner_workers=direction.planners, is_in_cluster=True)
         renew_credentials(deployment)
         socket = Path(held.enter_context(tempfile.TemporaryDirectory()), "sky")
         backstage = Backstage(str(out / "stage"), str(socket), direction, _spare_a_core(held))

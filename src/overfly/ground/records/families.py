@@ -62,6 +62,7 @@ _PLANS = (
 _UPKEEP = (
     schema.LEARNED,
     schema.HEARINGS,
+    schema.BOUND,
     schema.READ_TELEMETRY,
     schema.SEATS,
     schema.BATCH,

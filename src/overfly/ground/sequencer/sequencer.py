@@ -16,6 +16,7 @@ from overfly.ground.records.archive import giving_up
 from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import (
     BACKED_UP,
+    BOUND,
     FLIGHT,
     HEAD,
     HEARINGS,
@@ -31,10 +32,12 @@ from overfly.ground.records.schema import (
 )
 from overfly.ground.records.writer import FencedWriter
 from overfly.ground.sequencer.admission.admissions import Admissions
+from overfly.ground.sequencer.admission.bound import Bound
 from overfly.ground.sequencer.admission.first_plans import FirstPlans
 from overfly.ground.sequencer.admission.limits import AnalystLimits
 from overfly.ground.sequencer.admission.queue import AdmissionQueue
 from overfly.ground.sequencer.admission.quotes import Quotes
+from overfly.ground.sequencer.admission.strain import StrainGauge
 from overfly.ground.sequencer.admission.submissions import Submissions
 from overfly.ground.sequencer.booking.committer import Committer
 from overfly.ground.sequencer.booking.exchanges import Exchanges
@@ -144,8 +147,9 @@ class Sequencer:
         self._repairs = Repairs(host, state, shards, committer, planners, jobs, exchanges, throttle)
         self.first_plans = plans = FirstPlans(host, state, committer, planners, jobs, exchanges)
         limits = AnalystLimits(host, state.fleet, jobs.usage, state.orbits.sky)
-        self.queue = queue = AdmissionQueue(host, state, planners)
-        admissions = Admissions(host, state, shards, registry, writer, jobs, plans, limits, queue, throttle)
+        self.bound = bound = Bound(host, state, writer, jobs.saved, StrainGauge(state, shards), throttle)
+        self.queue = queue = AdmissionQueue(host, state, planners, bound)
+        admissions = Admissions(host, state, shards, registry, writer, jobs, plans, limits, queue, bound)
         self.submissions = submissions = Submissions(host, state, writer, admissions.decide)
         self._quotes = Quotes(host, state, writer, committer, jobs, plans, limits, queue)
         fence = OrderFence(state, writer)
@@ -222,8 +226,8 @@ class Sequencer:
         unlogged = await registry.unlogged(records)
         for outage in await read_outages(reads):
             self.state.publish(OutageAdded(outage))
-        learned, pause, backed_up, hearings, needs, *counts = await reads.get_many(
-            [LEARNED, PAUSE, BACKED_UP, HEARINGS, NEEDS, *map(count_key, TOPICS)]
+        learned, pause, backed_up, hearings, needs, bound, *counts = await reads.get_many(
+            [LEARNED, PAUSE, BACKED_UP, HEARINGS, NEEDS, BOUND, *map(count_key, TOPICS)]
         )
         self.learning.recover(learned)
         self._admin.recover(pause, backed_up)
@@ -244,6 +248,7 @@ class Sequencer:
         await self.jobs.sources.recover(reads, needs)
         await self.succession.gather(self._round_trip_wall_s)
         self.term.begin(self._host.now())
+        self.bound.recover(bound)
         self.passes.begin()
         self._versions.begin()
         self.succession.begin()
@@ -251,6 +256,7 @@ class Sequencer:
         self.term.keep(self.watch.watch)
         self.term.keep(partial(self._vacating.watch, self._overstays.review))
         self.term.keep(self.learning.watch)
+        self.term.keep(self.bound.watch)
         self.term.keep(self._exchanges.watch)
         self._forecasts.begin()
         self.term.keep(self._link_canceller.watch)

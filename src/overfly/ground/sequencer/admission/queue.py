@@ -12,7 +12,8 @@ Only some of an analyst's jobs and dry runs at a time have a *turn*, in which th
 analysts who have any waiting share the workers equally, but for a few that are left to the next. So a flood delays only
 its sender.
 
-The sites get credits for half of the places (`service/credits.py`), so few of their tries find none.
+The sites get credits for half of the places (`service/credits.py`), so few of their tries find none. They get no
+more than `bound.py` has room for.
 """
 
 import math
@@ -21,6 +22,7 @@ from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager
 from typing import NamedTuple
 
+from overfly.ground.sequencer.admission.bound import Bound
 from overfly.ground.sequencer.admission.limits import Busy
 from overfly.ground.sequencer.booking.planner_queue import PlannerQueue
 from overfly.ground.sequencer.keeper import FleetKeeper
@@ -88,8 +90,8 @@ class _Places(NamedTuple):
 
 
 class AdmissionQueue:
-    def __init__(self, clock: Clock, state: FleetKeeper, planners: PlannerQueue) -> None:
-        self._clock, self._state, self._planners = clock, state, planners
+    def __init__(self, clock: Clock, state: FleetKeeper, planners: PlannerQueue, bound: Bound) -> None:
+        self._clock, self._state, self._planners, self._bound = clock, state, planners, bound
         self._policy = state.fleet.policy.queue
         self._all, self._urgent = _Holders(), _Holders()
         self._turns: dict[str, Semaphore] = {}
@@ -122,7 +124,8 @@ class AdmissionQueue:
             )
 
         shared, own = zip(self._left(who, _CREDITED, is_urgent), self._left(who, 1, is_urgent), strict=True)
-        return Grant(credit(*shared, kept), credit(*own), self._policy.refuse_after_share / state.wall(1))
+        for_all = self._bound.within(credit(*shared, kept), is_urgent=is_urgent)
+        return Grant(for_all, credit(*own), self._policy.refuse_after_share / state.wall(1))
 
     @contextmanager
     def place(

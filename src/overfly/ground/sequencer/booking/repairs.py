@@ -71,7 +71,7 @@ class Repairs:
         if asked.is_trial:
             return await self._plan(asked, is_awaited)
         job, owner, outcome = self._jobs.saved[asked.key], self._shards.of(asked.key), Outcome()
-        if asked.by_s < job.live.plan.delivery_s and self._throttle.is_limiting:
+        if asked.by_s < job.live.plan.delivery_s and self._throttle.limits_repairs:
             return outcome  # It only seeks a sooner plan.
 
         def is_wanted() -> bool:
@@ -83,7 +83,7 @@ class Repairs:
                 outcome = await self._plan(asked, is_awaited) if is_wanted() else outcome
             finally:
                 if outcome.plan is None:
-                    self._throttle.give_back()
+                    self._throttle.give_back(is_repair=True)
         return outcome
 
     async def _plan(self, asked: said.PlanRepair, is_awaited: Callable[[], bool]) -> Outcome:

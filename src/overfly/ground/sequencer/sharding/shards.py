@@ -36,7 +36,8 @@ class ShardLink(Link):
         self.number, self.epoch, self.seat = number, epoch, seat
         self._host, self._shards = host, shards
         self.started_s = host.now()
-        self.is_behind = False
+        self.behind_wall_s = 0.0
+        """For how long the sequencer's messages wait for it."""
         self.round_trip = RoundTrip()
         self._unanswered_s = -math.inf
         """When it was first sent a heartbeat since it last answered one."""
@@ -66,6 +67,10 @@ class ShardLink(Link):
         return self.number, self.epoch, self.seat.site
 
     @property
+    def is_behind(self) -> bool:
+        return self.behind_wall_s > SILENT_WALL_S
+
+    @property
     def is_responsive(self) -> bool:
         """Whether it has started, and has left no heartbeat unanswered for long."""
         if self._unanswered_s == math.inf:
@@ -85,7 +90,7 @@ class ShardLink(Link):
     def receive(self, message: Message) -> None:
         self._silent_wall_s = 0
         if isinstance(message, Pace):
-            self.is_behind = message.behind_s > SILENT_WALL_S * self._host.speed
+            self.behind_wall_s = message.behind_s / self._host.speed
             self.taken_s, self.stood_s = message.passed_on_s, message.stood_s
             self.opened_s, self._unopened_s = message.asked_s - message.unopened_s, message.unopened_s
             self.round_trip.note((self._host.now() - message.asked_s) / self._host.speed)

@@ -1,4 +1,4 @@
-"""The limit on new plans after an overload is only in the leader's memory."""
+"""The bound on the jobs under way outlasts the leader that has set it."""
 
 from pathlib import Path
 
@@ -6,13 +6,12 @@ import pytest
 
 from overfly.model.calls.principal import FIRST_OPERATOR
 from overfly.simulation.machine import Machine
-from tests.known_issues.marks import known_issue_with_control, promised
 from tests.simulation.stage import chain
 from tests.simulation.test_quotas import Services
 from tests.simulation.test_slow_hosts import satellites, stall
 
 
-@known_issue_with_control("a new leader does not know that the hosts have just been too slow")
+@pytest.mark.parametrize("is_triggered", [True, False])
 def test_new_jobs_come_in_by_turns_after_an_overload_whoever_leads(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_triggered: bool
 ) -> None:
@@ -28,5 +27,4 @@ def test_new_jobs_come_in_by_turns_after_an_overload_whoever_leads(
     stage.run(300)
     admitted = sum(stage.submit(FIRST_OPERATOR, [job])[0].code == 201 for job in jobs)
     assert admitted
-    with promised():
-        assert admitted < len(jobs)
+    assert admitted < len(jobs)

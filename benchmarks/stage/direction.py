@@ -14,6 +14,7 @@ class Direction(msgspec.Struct, frozen=True):
     until_s: float
     kill_leader_s: float | None = None
     handicap: float = 1
+    shard_handicap: float = 1
     handicap_from_s: float = 0
     planners: int = 2
     partitions: int = 1

@@ -4,16 +4,17 @@ import asyncio
 import signal
 import sys
 from functools import partialmethod
+from typing import Any
 
 from benchmarks.stage import wire
 from benchmarks.stage.counters import Counters
-from benchmarks.stage.direction import Backstage
-from benchmarks.stage.profiler import Profiler
+from benchmarks.stage.direction import Backstage, Direction
+from benchmarks.stage.profiler import Profiler, slow_down_shard
 from overfly.aio.duties import start_duty
 from overfly.ground.site import SiteCore
 from overfly.runtime.etcd.witnesses import Witnesses
 from overfly.runtime.host import fork_server
-from overfly.runtime.node import ports
+from overfly.runtime.node import ports, shard_process
 from overfly.runtime.radio.context import tell
 
 _WITNESSES, _HEARERS_OF_STAND_INS = 9, 14
@@ -63,6 +64,17 @@ def _ask_few_stations() -> None:
     SiteCore._repeated = lambda core, beat, stations: repeated(core, beat, stations[:_HEARERS_OF_STAND_INS])
 
 
+def _slow_down_shards(direction: Direction) -> None:
+    make = shard_process.shard_core
+
+    def make_slow(host: Any, *parts: Any) -> object:
+        slow_down_shard(direction, host.clock)
+        return make(host, *parts)
+
+    if direction.shard_handicap > 1:
+        shard_process.shard_core = make_slow
+
+
 def main() -> None:
     backstage = Backstage.inherited()
     counters = Counters(backstage)
@@ -71,6 +83,7 @@ def main() -> None:
     fork_server.keep_tables = lambda *_: signal.pause()  # They are all made, and the next run needs them too.
     wire.call_patiently()
     _ask_few_stations()
+    _slow_down_shards(backstage.direction)
     fork_server.main(*map(int, sys.argv[1:]))
 
 

@@ -12,8 +12,6 @@
 
 **Tests.** `test_two_fleets_give_their_messages_different_ids` in `tests/desk/test_edits.py`.
 
-**Cost.** A webhook from an earlier release keeps its ids, so that a repeat across the upgrade is still known. To give it a salt, remove it and add it again.
-
-**Still open** for such webhooks, if two fleets share a receiver that drops repeats by id alone, and use the same job keys. A salt at the upgrade would instead
-give a repeated message a second id. Telling the two kinds of message apart takes a stored cursor for each webhook, which was not tried.
+**Webhooks of an earlier release** at first kept their ids, since a salt at the upgrade would give a repeated message a second id. It seemed to take a stored cursor to tell
+the two kinds of message apart. It takes none: such a webhook now gets its salt at the end of its first round that leaves nothing to deliver. Only what was already due keeps a plain id.
 `test_two_fleets_with_webhooks_of_an_earlier_release_give_their_messages_different_ids` shows it.

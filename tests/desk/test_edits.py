@@ -267,3 +267,15 @@ async def test_whoever_joins_a_team_can_remove_their_own_webhook_and_no_mate_can
     world.holders = [Principal("ada", "analyst", team="t")]
     await ask(world, "DELETE", "/v1/webhooks/own")
     assert not world.books.all(Webhook)
+
+
+@played
+async def test_two_fleets_with_webhooks_of_an_earlier_release_give_their_messages_different_ids() -> None:
+    ids = []
+    for world in (World(), World()):
+        await add_webhooks(world, "ada/own")
+        await place(world, "port", 1)
+        await world.play(5 * HOUR_S)
+        ids += [its_id for _, its_id, _ in world.posts]
+    assert len(ids) == 4
+    assert len(set(ids)) == 4

@@ -1,4 +1,4 @@
-"""A name, an `ipn:` number or a message's id, of which a fleet is not told that it has been used."""
+"""A name or an `ipn:` number, of which a fleet is not told that it has been used."""
 
 from contextlib import suppress
 from pathlib import Path
@@ -11,8 +11,6 @@ from overfly.model.errors import InputError
 from overfly.model.fleets.fleet_file import load_fleet
 from overfly.model.fleets.numbering import Numbering
 from tests.backup.test_what_was_given_out import backup_with
-from tests.desk.test_clerk import HOUR_S, add_webhooks, place, played
-from tests.desk.world import World
 from tests.known_issues.marks import known_issue, known_issue_with_control, promised
 from tests.runtime.test_stops_of_a_cluster import write_fleet
 from tests.simulation.starts import described, start_on, stated
@@ -56,17 +54,3 @@ def test_a_restore_of_an_earlier_backup_gives_no_number_out_again(tmp_path: Path
         restore_fleet(backup, write_fleet(tmp_path / "new.toml", "b"), tmp_path / "data", (), Leftovers())
     with promised():
         assert not (tmp_path / "data").exists()
-
-
-@known_issue("a webhook of an earlier release has no salt, so that a repeat across the upgrade keeps its id")
-@played
-async def test_two_fleets_with_webhooks_of_an_earlier_release_give_their_messages_different_ids() -> None:
-    ids = []
-    for world in (World(), World()):
-        await add_webhooks(world, "ada/own")
-        await place(world, "port", 1)
-        await world.play(5 * HOUR_S)
-        ids += [its_id for _, its_id, _ in world.posts]
-    assert len(ids) == 4
-    with promised():
-        assert len(set(ids)) == 4

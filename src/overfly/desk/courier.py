@@ -33,7 +33,7 @@ from overfly.model.errors import InputError, Unavailable
 from overfly.model.jobs.expiry import DELETED
 from overfly.model.ports import Entry
 from overfly.model.timeouts import FROZEN_WALL_S, HUNG_WALL_S, SILENT_WALL_S
-from overfly.orders.webhook import Destinations, Webhook
+from overfly.orders.webhook import Destinations, Webhook, new_salt
 
 
 class Trouble(NamedTuple):
@@ -141,6 +141,9 @@ class Courier:
             await self._tell_of_jobs(news)
         while news:
             await self._tell_of_order(news.popleft())
+        # A webhook of an earlier release gets its salt only now that no message is left which may have been sent.
+        if not (hook := self._latest()).salt:
+            await self._books.swap((hook, replace(hook, salt=new_salt())))
 
     async def _tell_of_order(self, entry: Entry) -> None:
         await self._tell(entry.key.removeprefix(news_prefix(self._hook)), codec.decode(entry.value, bytes))
@@ -193,7 +196,7 @@ class Courier:
         elif who is None:
             trouble = Trouble("its owner has no token")
         else:
-            trouble = await self._post(called, its_id + self._hook.salt, body)
+            trouble = await self._post(called, its_id + called.salt, body)
         reason, rest_wall_s, is_gone = trouble or (None, 0, False)
         rounds = min(2 * self._rounds_to_rest + 1, _MOST_RESTED_ROUNDS) if trouble else 0
         self._rested_rounds, self._rounds_to_rest, self._rounds_asked = 0, rounds, _rounds_in(rest_wall_s)

@@ -1,5 +1,6 @@
 """Webhooks, through which an analyst's own service hears of each job and order that ends."""
 
+import secrets
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
@@ -35,6 +36,10 @@ class Webhook(Extensible, frozen=True):
     @property
     def key(self) -> str:
         return f"{self.owner}/{self.name}"
+
+
+def new_salt() -> str:
+    return secrets.token_hex(8)
 
 
 class Destinations(Extensible, frozen=True):

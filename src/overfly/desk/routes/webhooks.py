@@ -21,7 +21,7 @@ from overfly.model import codec
 from overfly.model.calls.audit_log import AnyEntry
 from overfly.model.calls.preconditions import require
 from overfly.model.errors import InputError, NotFound, Refused
-from overfly.orders.webhook import Destinations, Webhook, WebhookRequest
+from overfly.orders.webhook import Destinations, Webhook, WebhookRequest, new_salt
 
 MAX_WEBHOOKS = 10
 _DESTINATIONS = "/v1/webhook-destinations"
@@ -55,7 +55,7 @@ def webhook_routes(desk: Desk) -> APIRouter:
         if not _NAME.fullmatch(name):
             raise InputError("name: use 1 to 64 letters, digits, _ or -")
         secret, origin = f"whsec_{base64.b64encode(secrets.token_bytes(24)).decode()}", origin_of(asked.url)
-        salt = secrets.token_hex(8)
+        salt = new_salt()
         await books.refresh()
         while True:
             new = Webhook(name, owner, asked.url, asked.about, secret, by=holder_of(request).name, salt=salt)

@@ -33,6 +33,10 @@ So `imaging/sightings.py` pairs features whose boxes agree within two pixels, an
 so a job that joins two detectors, or one place at two times, keeps all. A ship that has moved between two captures counts twice, and one across the border of two parts is in both products:
 of 534 ships in four parts, all were found, and 3 were in two.
 
+A part cannot settle that alone, since it sees only its half of such a ship. Of 21 ships of 200 m, placed every 20 m across a border, 5 were in both parts. To keep only what lies on a part's own ground changed nothing,
+since each half does. To have the western part drop what lies within 100 m of the border left no pair, but lost 3 ships. A joined product of detections was not built: beside its parts in a folder or in the catalogue,
+it would double every object for whoever reads all the files. What is left to try is to capture a margin round each part, and to keep what has its centre on the part's own ground.
+
 ## `overfly op try`
 
 It calls `Imager.start_plug_in`, as a node does. Without a fleet file it asks for an output as large as the input, and lifts only the limits on kind and size.

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from overfly.ground.records import schema
 from overfly.model import codec
 from overfly.model.calls.backup import DESK
+from overfly.model.calls.sessions import SIGN_OUTS
 
 
 class Fate(Enum):
@@ -69,6 +70,7 @@ _UPKEEP = (
     schema.TAKEN_IN,
     "cut/",
     "version/",
+    SIGN_OUTS,
 )
 
 FAMILIES = (

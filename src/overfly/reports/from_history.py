@@ -4,10 +4,12 @@ A history has no detours, and does not say when a command arrived. So the routes
 command's uplink counts as waiting for an access window.
 """
 
+import math
 from collections.abc import Sequence
 
 from overfly.model.jobs.history import Cause, JobHistory, Revision
 from overfly.model.jobs.time_spent import span_s, time_spent_s, unused_steps
+from overfly.model.messaging.messages import ON_TIME_S
 from overfly.model.operations.incident import Incident
 from overfly.reports.costs import costliest
 from overfly.reports.explanation import Execution, Explanation, Route, Setback, merged
@@ -22,8 +24,10 @@ _CAUSES: dict[Cause, str] = {
 }
 
 
-def explain_history(history: JobHistory, incidents: Sequence[Incident] = ()) -> Explanation:
-    """`incidents` are those that have set the job back."""
+def explain_history(
+    history: JobHistory, incidents: Sequence[Incident] = (), now_s: float = -math.inf
+) -> Explanation:
+    """`incidents` are those that have set the job back. A plan whose delivery was due before `now_s` is no forecast."""
     record = history.record
     delivered = record.status == "delivered"
     unused = unused_steps(history)
@@ -49,7 +53,8 @@ def explain_history(history: JobHistory, incidents: Sequence[Incident] = ()) -> 
         if s.route
     )
     arrival_s = record.expected_s if record.ended_s is None else record.ended_s
-    arrives = delivered or not record.ended
+    has_forecast = not record.ended and now_s <= record.expected_s + ON_TIME_S
+    arrives = delivered or has_forecast
     return Explanation(
         record.key,
         record.status,
@@ -57,8 +62,8 @@ def explain_history(history: JobHistory, incidents: Sequence[Incident] = ()) -> 
         record.start_s,
         record.due_s,
         record.ended_s,
-        expected_s=None if record.ended else record.expected_s,
-        likely_by_s=None if record.ended else record.likely_by_s,
+        expected_s=record.expected_s if has_forecast else None,
+        likely_by_s=record.likely_by_s if has_forecast else None,
         late=arrives and arrival_s > record.due_s,
         reason=record.reason or record.setback,
         executions=tuple(sorted(executions, key=lambda execution: execution.start_s)),

@@ -478,3 +478,19 @@ def test_a_failed_job_that_is_deleted_stays_failed(site: Site) -> None:
     site.answers["jobs"] = {"jobs": [job], "cursor": 0, "next": None}
     site.open()
     expect(site.page.locator("a.job")).to_contain_text("failed")
+
+
+def test_no_heading_is_cut_off_and_no_note_covers_a_button(site: Site, tmp_path: Path) -> None:
+    as_an_operator(site, tmp_path)
+    page = site.page
+    assert page.locator("[data-order=latency]").evaluate("(it) => it.scrollWidth - it.clientWidth") == 0
+    (stage := Stage(tmp_path / "job", chain("harbour-of-rotterdam"))).until("captured")
+    site.answers["jobs/a/history"] = at_desk(stage, stage.leader(), "history", "harbour-of-rotterdam")
+    page.evaluate("location.hash = 'job=a'")
+    expect(page.locator("#job")).to_contain_text("Overdue. It was expected at")
+    del site.answers["jobs/a/history"]
+    expect(page.locator("#job")).to_have_attribute("data-state", "old")
+    (cancel := page.get_by_role("button", name="Cancel the job")).click(trial=True)
+    page.set_viewport_size({"width": 375, "height": 720})
+    cancel.click(trial=True)
+    assert page.locator("#job h1").bounding_box()["height"] < 50

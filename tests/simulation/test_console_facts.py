@@ -1,5 +1,6 @@
 """What the console is told about hosts, incidents, orders and refusals. These tests need no browser."""
 
+import re
 from datetime import timedelta
 from pathlib import Path
 
@@ -11,11 +12,13 @@ from overfly.model.calls.principal import FIRST_OPERATOR, Principal
 from overfly.model.codec import decode_json
 from overfly.model.jobs.job import ErrorBody, Job
 from overfly.model.jobs.job_format import job_to_json
+from overfly.model.operations.incident import Incidents
 from overfly.model.operations.status import HostStatus
 from overfly.orders.areas import Tile
 from overfly.orders.order import Order
 from overfly.orders.parts import cut_into_parts, widened
 from overfly.orders.recipes import Terms, job_over
+from overfly.reports.incident_text import render
 from tests.desk.test_clerk import HOUR_S, place, played
 from tests.desk.test_edits import ask
 from tests.desk.test_lookout import search
@@ -129,3 +132,13 @@ def test_parts_that_one_overflight_has_no_room_for_are_not_sent_to_a_later_one(t
     placed = Orderer(stage, FIRST_OPERATOR, cuts, terms).place()
     assert placed.status == "partly_delivered"
     assert all("no room for all" in part.reason for part in placed.parts if part.status == "failed")
+
+
+def test_the_incidents_call_no_station_down_that_is_heard(tmp_path: Path) -> None:
+    (stage := Stage(tmp_path, chain(), shape="dense")).until("delivered")
+    fleet = stage.world.fleet
+    stage.strike("dropout", *(it.name for it in fleet.satellites), dead := fleet.stations[-1].name)
+    stage.run(HOUR_S)
+    body = answer(stage, stage.world.machines[stage.leader()].core.operators.incidents(500, None, None)).body
+    text = render(decode_json(body, Incidents), fleet.epoch, in_full=False)
+    assert re.findall(r"(\S+) is down", text) == [dead] and "is up, but its contacts fail" in text

@@ -1,6 +1,6 @@
 """Puts incidents into words."""
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from datetime import datetime
 from functools import partial
 from typing import TYPE_CHECKING
@@ -15,7 +15,7 @@ if TYPE_CHECKING:
 _NODES_NAMED = 3
 
 
-def headline(incident: "Incident | events.Incident") -> str:
+def headline(incident: "Incident | events.Incident", without_contacts: Container[str] = ()) -> str:
     """Say in a few words what happened, to which nodes, and for how long."""
     named, others = incident.about[:_NODES_NAMED], len(incident.about) - _NODES_NAMED
     about = ", ".join(named) + (f" and {others} more" if others > 0 else "")
@@ -24,7 +24,7 @@ def headline(incident: "Incident | events.Incident") -> str:
     elif incident.kind != "outage":
         return f"{incident.kind.replace('_', ' ')}{about and ': '}{about}"
     if incident.until_s is None:
-        return f"{about} is down"
+        return f"{about} is up, but its contacts fail" if about in without_contacts else f"{about} is down"
     ending = ", and restarted" if incident.state == "restarted" else ""
     return f"{about} was out for {minutes(incident.until_s - incident.since_s)}{ending}"
 
@@ -36,9 +36,8 @@ def render(listed: Incidents, epoch: datetime, *, in_full: bool) -> str:
     ]
     for incident in listed.incidents:
         failures, jobs = sum(incident.failures.values()), incident.job_count
-        lines.append(
-            f"{date(incident.since_s)}  {headline(incident)} (failures: {failures}, jobs set back: {jobs})"
-        )
+        what = headline(incident, listed.without_contacts)
+        lines.append(f"{date(incident.since_s)}  {what} (failures: {failures}, jobs set back: {jobs})")
         lines += _details(incident, epoch) if in_full else ()
     return "\n".join(lines if listed.incidents else [*lines, "It knows of no such incident."])
 

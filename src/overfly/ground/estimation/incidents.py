@@ -162,7 +162,8 @@ class IncidentLog:
         cases = self._cases if node is None else self._of.get(node, ())
         wanted = (case for case in cases if case not in folded and (job is None or job in case.jobs))
         first = [case.incident() for case in sorted(wanted, key=_order)[:limit]]
-        return Incidents(now_s, since_s, tuple(sorted((*of_hosts, *first), key=_order)[:limit]))
+        listed = tuple(sorted((*of_hosts, *first), key=_order)[:limit])
+        return Incidents(now_s, since_s, listed, self._state.without_contacts())
 
     # What opens an incident
 

@@ -73,15 +73,9 @@ class StatusService:
                 self._logbook.extract(now_s - span_s, now_s) for span_s in (REFUSALS_SPAN_S, USE_SPAN_S)
             )
             told = SiteWord(
-                not_ready, self._nodes_down(), self._hosts.words(), refusals, use, self._store_trouble()
+                not_ready, self._down(), self._hosts.words(), refusals, use, self._store_trouble()
             )
         self._calls.reply(request, Answer(200, body=json.encode(told)))
-
-    def _nodes_down(self) -> tuple[str, ...] | None:
-        """A station that is heard on the ground is up, though no plan may use it while its contacts fail."""
-        if (unusable := self._down()) is None:
-            return None
-        return tuple(it for it in unusable if not (self._fleet.is_station(it) and self._membership.hears(it)))
 
     def _reachable(self) -> list[str]:
         return [site for site in self._fleet.sites if site == self._host.name or self._membership.hears(site)]

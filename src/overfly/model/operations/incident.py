@@ -61,3 +61,5 @@ class Incidents(Struct, frozen=True):
     """When this leader's term began. Of earlier incidents it knows only the outages that were still open."""
     incidents: tuple[Incident, ...]
     """Those that are open come first, and the newest first."""
+    without_contacts: tuple[str, ...] = ()
+    """As in `Overview`. The open outage of such a station is only of its contacts."""

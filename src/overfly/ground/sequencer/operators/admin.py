@@ -188,7 +188,7 @@ class Admin:
     def _make_overview(self) -> Overview:
         state, now_s, fleet = self._state, self._host.now(), self._state.fleet
         unusable = state.down()
-        heard = tuple(node for node in unusable if fleet.is_station(node) and state.membership.hears(node))
+        heard = state.without_contacts()
         down = {node: since_s for node, since_s in unusable.items() if node not in heard}
         heard_s = [state.detector.heard_s(satellite.name) for satellite in fleet.satellites]
         heard_s += [state.membership.heard_s(station.name) for station in fleet.stations]

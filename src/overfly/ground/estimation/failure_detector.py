@@ -248,7 +248,8 @@ class FailureDetector:
 
     def broken_contacts(self, now_s: float) -> frozenset[BrokenContact]:
         """Return the contacts that a witness has lost, and that should still be open."""
-        self._broken = frozenset(contact for contact in self._broken if contact.end_s > now_s)
+        if over := [contact for contact in self._broken if contact.end_s <= now_s]:
+            self._broken = self._broken.difference(over)
         return self._broken
 
     def supposing(self, down: dict[str, float]) -> "FailureDetector":
@@ -311,9 +312,10 @@ class FailureDetector:
         ):
             return True
         node = self._nodes.get(name)
-        if node is None or not node.outages:
-            return False
-        return any(since_s <= to_s and from_s < until_s for since_s, until_s in node.outages)
+        for since_s, until_s in node.outages if node else ():  # noqa: SIM110
+            if from_s < until_s and since_s <= to_s:
+                return True
+        return False
 
     def troubled_since(self, name: str, time_s: float) -> bool:
         return name in self.down or self.troubled_s(name) >= time_s

@@ -13,7 +13,7 @@ Only reports and orders change the table. A question changes nothing.
 """
 
 import math
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Set
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -33,6 +33,8 @@ _REPEATS_MISSED = 2.5
 Since = dict[int, float]
 """Some pieces of one output by their numbers, each with the time from which a node holds it."""
 
+_NO_PIECES = frozenset[int]()
+
 
 class _Word(NamedTuple):
     at_s: float
@@ -45,15 +47,20 @@ class Holders:
 
     def __init__(self, state: FleetState) -> None:
         self._state = state
+        self.fleet = state.fleet
         self._words: dict[str, _Word] = {}
         self.stations: dict[str, StationReport] = {}
         """The latest report of each station that has received pieces of the product, or spare copies of others."""
+        self._landed: dict[Output, dict[str, None]] = {}
+        """The stations that have ever reported each output."""
         self._stood_s: dict[str, float] = {}
         """For how long the clock of the repeats had stood still when each of those was sent, at least."""
         self.stranded: set[str] = set()
         """The stations from which the product has got no further. It is still asked for, but no plan counts on them."""
         self.last_listed_s: dict[str, dict[Output, float]] = {}
         """Every output that each node has ever reported, and when it last did."""
+        self.first_listed_s = math.inf
+        """None of those times is before this."""
         self._missing_s: dict[str, dict[Output, float]] = {}
         """When a node's report last lacked a piece that it was not told to delete, as when one is corrupt."""
         self._freed: dict[tuple[str, Output], set[int]] = {}
@@ -65,6 +72,7 @@ class Holders:
     def add(self, telemetry: Telemetry, holdings: Iterable[Holding]) -> None:
         """Replace what a node holds with what its latest telemetry lists."""
         node, at_s = telemetry.node, telemetry.at_s
+        self.first_listed_s = min(self.first_listed_s, at_s)
         before, held = self.has_what(node), dict[Output, Since]()
         for holding in holdings:
             output, known, freed = (
@@ -73,7 +81,7 @@ class Holders:
                 self.freed(node, holding.output),
             )
             if freed and at_s > self._freeing_until_s[node]:
-                freed = self._freed[node, output] = freed.difference(holding.pieces)
+                freed = self._freed[node, output] = set(freed).difference(holding.pieces)
             if pieces := {i: known.get(i, at_s) for i in holding.pieces if i not in freed}:
                 held[output] = pieces
                 self.last_listed_s.setdefault(node, {})[output] = at_s
@@ -88,6 +96,8 @@ class Holders:
         if known is not None and known.at_s > report.at_s:
             return False
         state, self.stations[report.station] = self._state, report
+        for output in _pieces_in([report]):
+            self._landed.setdefault(output, {})[report.station] = None
         self._stood_s[report.station] = state.repeat_clock.stood_s - state.membership.unread().reports_s
         return True
 
@@ -114,7 +124,7 @@ class Holders:
         return self._words[node].held if node in self._words else {}
 
     def pieces(self, node: str, output: Output) -> Since:
-        return self.has_what(node).get(output, {})
+        return self._words[node].held.get(output, {}) if node in self._words else {}
 
     def listed(self) -> dict[Output, list[str]]:
         """Return each output that is in any node's latest telemetry, with those nodes."""
@@ -124,9 +134,9 @@ class Holders:
                 nodes.setdefault(output, []).append(node)
         return nodes
 
-    def freed(self, node: str, output: Output) -> set[int]:
+    def freed(self, node: str, output: Output) -> Set[int]:
         """Return the pieces that `node` was told to delete, unless it has reported them or been sent them since."""
-        return self._freed.get((node, output), set())
+        return self._freed.get((node, output), _NO_PIECES)
 
     def product_pieces(self) -> dict[tuple[Output, int], list[str]]:
         """Return each piece of any attempt at the product that is in a station's latest report, with those stations."""
@@ -158,14 +168,16 @@ class Holders:
         down, boot_s = self.down(), self._state.detector.boot_s
         return {node: word.at_s for node, word in words if node not in down and word.boot_s >= boot_s(node)}
 
-    def down(self) -> dict[str, float]:
+    def down(self) -> Mapping[str, float]:
         """Return the nodes whose data is out of reach, and since when."""
-        return self.silent() | self._state.detector.down
+        down = self._state.detector.down
+        return silent | down if (silent := self.silent()) else down
 
     def silent(self) -> dict[str, float]:
         """Return the silent stations that may have steps and data of their own, and since when they are."""
         working = self._state.fleet.working_stations
-        return {station: at_s for station, at_s in self._state.silent_since_s().items() if station in working}
+        silent = self._state.silent_since_s() if working else {}
+        return {station: at_s for station, at_s in silent.items() if station in working}
 
     def who_has(self, output: Output, *, as_input: bool = False) -> dict[int, dict[str, float]]:
         """Return the holders of each piece of `output`, each with the time of its report.
@@ -177,25 +189,31 @@ class Holders:
         for node, at_s in self._counting(words).items():
             for piece in self._words[node].held[output]:
                 holders.setdefault(piece, {})[node] = at_s
-        for piece in () if as_input else self.on_ground().get(output, ()):
+        for piece in () if as_input else self.on_ground(only=output).get(output, ()):
             holders.setdefault(piece, {})[GROUND] = self._state.now_s
         return holders
 
     def usable_copies(self, task: Task) -> int:
         """Return how many holders a step could get each piece of the task's output from, at least."""
         holders = self.who_has(task.output, as_input=True)
-        return min(len(holders.get(piece, ())) for piece in self._state.fleet.artifact(task.size_mb).pieces)
+        return min(len(holders.get(piece, ())) for piece in range(self.fleet.piece_count(task.size_mb)))
 
-    def on_ground(self) -> dict[Output, set[int]]:
-        """Return the pieces of each output that `GROUND` holds. A working station is a holder itself."""
+    def on_ground(self, only: Output | None = None) -> dict[Output, set[int]]:
+        """Return the pieces of each output that `GROUND` holds. A working station is a holder itself.
+
+        If `only` one output is wanted, the reports that do not list it are not read.
+        """
+        if not (stations := self._landed.get(only, ()) if only else self.stations):
+            return {}
         left_out = self._state.fleet.working_stations | self.stranded
-        return _pieces_in(report for report in self._unexpired() if report.station not in left_out)
+        reports = self._unexpired(station for station in stations if station not in left_out)
+        return _pieces_in(reports, only)
 
     @property
     def is_product_on_ground(self) -> bool:
         """Whether the stations together hold all pieces of one attempt at the product, stranded or not."""
-        pieces = _pieces_in(self._unexpired())
-        arrivals = (arrival for report in self.stations.values() for arrival in report.arrivals)
+        arrivals = [arrival for report in self.stations.values() for arrival in report.arrivals]
+        pieces = _pieces_in(self._unexpired(self.stations)) if arrivals else {}
         return any(len(pieces.get(arrival.output, ())) == arrival.count for arrival in arrivals)
 
     def surviving(self, node: str, expected: Since, detector: FailureDetector) -> Since:
@@ -220,10 +238,10 @@ class Holders:
         """Return whether `emptied_s` can be later than `after_s` for any output at `node`."""
         return node in self._missing_s or max(0, after_s) < self._state.detector.boot_s(node)
 
-    def _unexpired(self) -> Iterator[StationReport]:
+    def _unexpired(self, stations: Iterable[str]) -> Iterator[StationReport]:
         state = self._state
-        read_s = state.read_s if self.stations else state.now_s
-        for report in self.stations.values():
+        read_s = state.read_s
+        for report in map(self.stations.__getitem__, stations):
             repeat_s = state.wall(report.repeat_wall_s)
             # It is dated by its station's clock. One missed repeat is the allowance for that, if it is enough.
             past_s = read_s - report.at_s - (_REPEATS_MISSED - 1) * repeat_s - max(repeat_s, TOLERATED_S)
@@ -247,11 +265,11 @@ def product_at_two(reports: Iterable[StationReport]) -> Delivery | None:
     return None
 
 
-def _pieces_in(reports: Iterable[StationReport]) -> dict[Output, set[int]]:
+def _pieces_in(reports: Iterable[StationReport], only: Output | None = None) -> dict[Output, set[int]]:
     pieces: dict[Output, set[int]] = {}
     for report in reports:
-        for arrival in report.arrivals:
-            pieces.setdefault(arrival.output, set()).update(arrival.pieces)
-        for spare in report.spares:
-            pieces.setdefault(spare.output, set()).update(spare.pieces)
+        for held in (report.arrivals, report.spares):
+            for some in held:
+                if only is None or some.output == only:
+                    pieces.setdefault(some.output, set()).update(some.pieces)
     return pieces

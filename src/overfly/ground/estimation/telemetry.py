@@ -13,7 +13,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from overfly.ground.estimation.holders import Holders
-from overfly.model.jobs.plan import Output, Task
+from overfly.ground.estimation.plan_index import PlanIndex
+from overfly.model.jobs.plan import Output, Plan, Task
 from overfly.model.jobs.sources import NO_NEED, Need, Source
 from overfly.model.messaging.messages import Detour, DetourKey, Holding, Report, Run, StepError, Telemetry
 from overfly.model.operations.incident import Failure
@@ -94,6 +95,13 @@ class JobTelemetry:
     """The sequencer's latest word of when the job's readers need its product."""
     due_s: float = math.inf
     """The job's deadline. A piece that is overdue is not taken for slow beyond that."""
+    _index: PlanIndex | None = None
+
+    def index(self, plan: Plan) -> PlanIndex:
+        """Return the index of the plan that the reports are to be held against."""
+        if self._index is None or not self._index.is_of(plan):
+            self._index = PlanIndex(plan, self.holders.fleet)
+        return self._index
 
     def add(self, telemetry: Telemetry, report: Report) -> bool:
         """Take in a satellite's report. Return False, and ignore it, if a later one has overtaken it."""
@@ -206,4 +214,4 @@ class JobTelemetry:
 
 
 def _pieces_in(holdings: Iterable[Holding]) -> frozenset[tuple[Output, int]]:
-    return frozenset((holding.output, piece) for holding in holdings for piece in holding.pieces)
+    return frozenset([(holding.output, piece) for holding in holdings for piece in holding.pieces])

@@ -15,15 +15,20 @@ A station whose passes fail while its heartbeats still come has then lost those 
 """
 
 import math
+import sys
 from collections.abc import Collection
+from itertools import repeat
 from typing import NamedTuple
 
 from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.plan_index import Leg
 from overfly.ground.estimation.telemetry import JobTelemetry, SatelliteReport
 from overfly.model.fleets.fleet import GROUND
 from overfly.model.jobs.plan import Output, Plan, Task, Transfer, hops_of
 from overfly.model.messaging.messages import ON_TIME_S, REPORT_PIECES_S, Detour
 from overfly.model.timeouts import SILENT_WALL_S
+
+_NEVER = repeat(math.inf)
 
 
 class Outlook(NamedTuple):
@@ -87,7 +92,7 @@ class Timetable:
         self._patience_s, self._slack_s = outlook.patience_s, outlook.slack_s
         self._is_hopeful = outlook.is_hopeful and state.allowance_s > 0
         self._fleet, self.plan, self._telemetry, self._now_s = state.fleet, plan, telemetry, state.now_s
-        self._holders = telemetry.holders
+        self._holders, self._index = telemetry.holders, telemetry.index(plan)
         self._unreachable = state.unreachable_stations()
         leaving = outlook.leaving
         if silent := self._holders.silent():
@@ -99,20 +104,24 @@ class Timetable:
             )
         self.detector = detector.supposing(leaving) if leaving else detector
         if outlook.needs_proof:
-            reached = (one.name for one in state.fleet.stations if one.name not in self._unreachable)
-            self.detector = self.detector.beyond_doubt(reached)
+            self.detector = self.detector.beyond_doubt(state.fleet.station_names - self._unreachable)
         self._radios = self.detector
         """Tells which stations cannot take a pass."""
         if outlook.patience_s:
             heard = {station.name for station in state.fleet.stations}.difference(leaving or ())
             self.detector = self._radios.excusing(heard)
+        from_s, was_out = self._index.carried_from_s, self._radios.was_out
+        self._troubled = {node for node in self._index.carriers if was_out(node, from_s, sys.float_info.max)}
+        """Only a transfer that uses one of these nodes can have met an outage."""
+        self._troubled |= self._unreachable
+        self._detoured = {detour.output for detour in telemetry.detours.values()}
         self._on_ground = telemetry.holders.on_ground()
         self._read_s = state.read_s
         self._reported_by_s = self._read_s - max(REPORT_PIECES_S + ON_TIME_S, state.wall(SILENT_WALL_S))
         """A station that takes commands has reported each piece that it had by this time."""
         self._contacts, self._allowance_s = state.contacts, state.allowance_s
         self._lost = state.losses(plan)
-        self.counts = {task.output: state.fleet.artifact(task.size_mb).piece_count for task in plan.tasks}
+        self.counts = self._index.counts
         self._product = plan.tasks[-1].output
         self.ready_s: dict[Output, dict[str, dict[int, float]]] = {output: {} for output in self.counts}
         """The time from which each node holds each piece, by output, node and piece."""
@@ -141,15 +150,12 @@ class Timetable:
             if copy.output in self.counts:
                 due_s = copy.ready_s + self._fleet.policy.detection.unreported_s
                 self._expect(copy.output, copy.pieces, copy.node, copy.ready_s, due_s)
-        transfers: dict[Output, list[Transfer]] = {}
-        for transfer in sorted(self.plan.transfers, key=lambda s: s.route[0].start_s):
-            transfers.setdefault(transfer.output, []).append(transfer)
-        listed = self._holders.listed()
+        legs, listed = self._index.legs, self._holders.listed()
         for task in self.plan.tasks:
             self._follow_task(task)
             self._add_reported(task.output, listed.get(task.output, ()))
-            for transfer in transfers.get(task.output, ()):
-                self._follow_transfer(transfer)
+            for leg in legs.get(task.output, ()):
+                self._follow_transfer(leg)
 
     def _follow_detours(self) -> None:
         """Expect the pieces of the product that are on detours to the ground, and are not yet overdue.
@@ -172,7 +178,7 @@ class Timetable:
         report = self._telemetry.satellites.get(node)
         if self._telemetry.sources and self._is_unsupplied(task):
             return
-        if self._is_awaited(task, end_s):
+        if self._patience_s and self._is_awaited(task, end_s):
             self.sound.add(output.step)
             self._place(output, node, dict.fromkeys(range(self.counts[output]), task.end_s))
             return
@@ -228,7 +234,7 @@ class Timetable:
 
     def _is_awaited(self, task: Task, end_s: float) -> bool:
         """Return whether a step that ends at `end_s`, or has not begun, is at a sound station and within patience."""
-        if not self._patience_s or not self._fleet.is_station(task.node):
+        if not self._fleet.is_station(task.node):
             return False
         output, node, by_s = task.output, task.node, task.end_s + self._patience_s
         if self._telemetry.is_dropped(output) or self.detector.was_out(node, task.issued_s, by_s):
@@ -270,51 +276,59 @@ class Timetable:
     def has_inputs(self, task: Task) -> bool:
         return self._inputs_s(task) <= task.start_s + ON_TIME_S
 
-    def _follow_transfer(self, transfer: Transfer) -> None:
-        output = transfer.output
-        destination = self._fleet.address(transfer.destination)
-        if self._is_hopeful and self._telemetry.detours and not self._fleet.is_on_ground(destination):
+    def _follow_transfer(self, leg: Leg) -> None:
+        transfer, destination, arrival_s, needed_s, _, kept_on_the_way_s = leg
+        output, pieces = transfer.output, transfer.pieces
+        has_detours = output in self._detoured
+        if has_detours and self._is_hopeful and not self._fleet.is_on_ground(destination):
             self._follow_late_detours(transfer)
-        at_source = self.ready_s[output].get(transfer.source, {})
-        leaves_s = transfer.route[0].start_s
+        at_source = self.ready_s[output].get(transfer.source)
+        ready_s = max(map(at_source.get, pieces, _NEVER)) if at_source else math.inf
+        by_s = transfer.route[0].start_s + ON_TIME_S
         # If the source got the pieces too late for their slot, its latest report lists them as detours, which are
         # handled below.
-        by_s = max(
-            leaves_s + ON_TIME_S,
-            report.at_s if (report := self._telemetry.satellites.get(transfer.source)) else 0,
-        )
-        ready_s, arrival_s = max(at_source.get(i, math.inf) for i in transfer.pieces), transfer.arrival_s
+        if ready_s > by_s and (report := self._telemetry.satellites.get(transfer.source)):
+            by_s = report.at_s
         if output in self.behind and ready_s < math.inf:
             arrival_s = self._late_arrival_s(transfer, ready_s)
             by_s = ready_s if arrival_s < math.inf else -math.inf
         if is_supplied := ready_s <= by_s:
             self.supplied.append(transfer)
-        if failed := self._first_failed(transfer):
+        if failed := self._first_failed(leg):
             self.breaks.append(NodeFailed(failed))
             if self._fleet.is_on_ground(destination) and self._now_s > transfer.needed_s:
                 # A broken route down does not explain why nobody has reported making the product either.
                 self.breaks.append(Unconfirmed(output))
             return
         is_supplied = is_supplied or self._is_handed_over(transfer)
-        if not is_supplied or not self._holders.freed(destination, output).isdisjoint(transfer.pieces):
+        if not is_supplied or not self._holders.freed(destination, output).isdisjoint(pieces):
             return
-        detours = self._telemetry.detours
-        on_route = [i for i in transfer.pieces if (output, i, destination, transfer.issued_s) not in detours]
-        due_s = max(arrival_s + ON_TIME_S, self._needed_s(transfer))
+        on_route = self._still_on_route(leg) if has_detours else pieces
+        due_s = max(arrival_s + ON_TIME_S, needed_s)
         if self._allowance_s and self._now_s > due_s and not self._has_arrived(transfer):
             due_s = max(due_s, self._slowest_s(transfer, arrival_s))
-        late_s = arrival_s - transfer.arrival_s + self._allowance_s + ON_TIME_S
-        for address, kept_s in transfer.arrivals_s(self._fleet).items():
-            if address != destination:  # A station keeps what it passes on, and reports it as it lands.
-                self._expect(output, on_route, address, kept_s, min(due_s, kept_s + late_s))
-        awaited = self._awaited_pieces(transfer, on_route) if self._patience_s else ()
-        if self._patience_s and len(on_route) < len(transfer.pieces):
-            awaited = {*awaited, *self._landed_elsewhere(transfer, set(transfer.pieces).difference(on_route))}
-        self._place(output, destination, dict.fromkeys(awaited, transfer.arrival_s))
-        if not self._expect(output, [i for i in on_route if i not in awaited], destination, arrival_s, due_s):
+        for address, kept_s in kept_on_the_way_s.items():  # A station reports what it passes on as it lands.
+            late_s = arrival_s - leg.arrival_s + self._allowance_s + ON_TIME_S
+            self._expect(output, on_route, address, kept_s, min(due_s, kept_s + late_s))
+        due = self._unawaited(leg, on_route) if self._patience_s else on_route
+        if not self._expect(output, due, destination, arrival_s, due_s):
             self.breaks.append(NeverCame(transfer))
-        elif len(on_route) == len(transfer.pieces):
+        elif len(on_route) == len(pieces):
             self.transfers.append(transfer)
+
+    def _still_on_route(self, leg: Leg) -> tuple[int, ...]:
+        transfer, detours = leg.transfer, self._telemetry.detours
+        output, issued_s = transfer.output, transfer.issued_s
+        return tuple(i for i in transfer.pieces if (output, i, leg.destination, issued_s) not in detours)
+
+    def _unawaited(self, leg: Leg, on_route: tuple[int, ...]) -> tuple[int, ...]:
+        """Count on the pieces that are within patience, and return the others of those `on_route`."""
+        transfer = leg.transfer
+        awaited = self._awaited_pieces(transfer, on_route)
+        if len(on_route) < len(transfer.pieces):
+            awaited = {*awaited, *self._landed_elsewhere(transfer, set(transfer.pieces).difference(on_route))}
+        self._place(transfer.output, leg.destination, dict.fromkeys(awaited, leg.arrival_s))
+        return tuple(i for i in on_route if i not in awaited)
 
     def _is_handed_over(self, transfer: Transfer) -> bool:
         """Return whether a transfer's source lacks pieces only since it has sent them, to a satellite that is unheard.
@@ -329,16 +343,7 @@ class Timetable:
         kept = self._holders.pieces(transfer.source, output)
         return all(piece in kept or (output, piece) in report.handed_over for piece in transfer.pieces)
 
-    def _needed_s(self, transfer: Transfer) -> float:
-        """Return when the plan first needs a transfer's pieces at their destination.
-
-        A transfer that a repair has kept may say later, since it may have been planned only for a second copy.
-        """
-        if not self.plan.is_repaired:
-            return transfer.needed_s
-        return min(transfer.needed_s, self.plan.first_use_s(transfer))
-
-    def _awaited_pieces(self, transfer: Transfer, pieces: list[int]) -> Collection[int]:
+    def _awaited_pieces(self, transfer: Transfer, pieces: tuple[int, ...]) -> Collection[int]:
         """Return those of a transfer's `pieces` that are within patience, and lack only their way over a line.
 
         A piece that the station where it lands has had time to report, and has not, was lost in orbit. A late piece
@@ -427,13 +432,16 @@ class Timetable:
             return math.inf
         return detour.arrival_s + self._fleet.policy.detection.detour_slack_s
 
-    def _first_failed(self, transfer: Transfer) -> str | None:
+    def _first_failed(self, leg: Leg) -> str | None:
         """Return the first node on the transfer's route that is out while it is to carry the pieces, if any.
 
         A satellite whose new orbit has spoiled the route comes before all others.
         """
+        transfer = leg.transfer
         if self._lost.transfers and transfer in self._lost.transfers:
             return min(self._lost.transfers[transfer].about)
+        if self._troubled.isdisjoint(leg.nodes):
+            return None
         holder, since_s = transfer.source, transfer.issued_s
         for hop in transfer.route:
             if self.detector.was_out(holder, since_s, hop.end_s, as_relay=holder != transfer.source):
@@ -457,7 +465,7 @@ class Timetable:
         if node == GROUND:
             if self._read_s > due_s:
                 expected = self._on_ground.get(output, set()).intersection(pieces)
-        elif self._fleet.is_station(node) and self._reported_by_s > due_s:
+        elif self._reported_by_s > due_s and self._fleet.is_station(node):
             # A station need have no command, and then says nothing unless a piece comes.
             expected = self._holders.pieces(node, output).keys() & pieces
         elif (report := self._telemetry.satellites.get(node)) and (
@@ -466,19 +474,20 @@ class Timetable:
             expected = self._holders.pieces(node, output).keys() & pieces
             if report.boot_s > ready_s and len(expected) < len(pieces):
                 self.breaks.append(NodeFailed(node))
-        self._place(output, node, dict.fromkeys(expected, ready_s))
+        if expected:
+            self._place(output, node, dict.fromkeys(expected, ready_s))
         return len(expected) == len(pieces)
 
     def _add_reported(self, output: Output, holders: Collection[str]) -> None:
         for node in holders:
-            self._place(output, node, self._holders.pieces(node, output))
+            self._place(output, node, self._holders.pieces(node, output).copy())
         if output in self._on_ground:
             self._place(output, GROUND, dict.fromkeys(self._on_ground[output], self._now_s))
 
     def _place(self, output: Output, node: str, ready_s: dict[int, float]) -> None:
         """Record that `node` holds each piece in `ready_s` from the time given.
 
-        If a time is already known, keep the earlier.
+        If a time is already known, keep the earlier. The timetable may keep `ready_s`, and change it.
         """
         if freed := self._holders.freed(node, output):
             ready_s = {piece: time_s for piece, time_s in ready_s.items() if piece not in freed}
@@ -487,4 +496,4 @@ class Timetable:
                 if time_s < known.get(piece, math.inf):
                     known[piece] = time_s
         elif ready_s:
-            self.ready_s[output][node] = ready_s.copy()
+            self.ready_s[output][node] = ready_s

@@ -40,16 +40,16 @@ class Attempts:
         """
         if not self.replaced:
             return []
-        chosen = {task.output for task in plan.tasks}
-        sound = (o for o in chosen if o not in self._telemetry.cloudy and not self.revival.is_rescued(o))
-        saved = {output.step: output for output in sound if output in self._telemetry.saved}
+        chosen, cloudy = self._telemetry.index(plan).outputs, self._telemetry.cloudy
         outputs = sorted(
-            o
-            for o in self.replaced - chosen - self._telemetry.cloudy.keys()
-            if o.step in saved and not self.revival.is_awaited(o)
+            old
+            for old in self.replaced
+            if (new := chosen.get(old.step)) in self._telemetry.saved
+            and not (new == old or new in cloudy or old in cloudy)
+            and not (self.revival.is_awaited(old) or self.revival.is_rescued(chosen[old.step]))
         )
         weak = unsafe(plan) if outputs else ()
-        return self.discard([output for output in outputs if saved[output.step] not in weak])
+        return self.discard([output for output in outputs if chosen[output.step] not in weak])
 
     def discard(self, outputs: list[Output]) -> list[Log]:
         """Mark these replaced attempts as superseded, and return the events to log."""
@@ -64,7 +64,7 @@ class Attempts:
         An attempt has the number of the revision that planned it. So one beyond this plan's is a later leader's.
         """
         held = {h.output for h in report.held if h.output.attempt <= plan.revision} - self.superseded
-        self.replaced |= held.difference(task.output for task in plan.tasks)
+        self.replaced |= held.difference(self._telemetry.index(plan).tasks)
 
     def _may_have_run(self, task: Task) -> bool:
         was_cut_short = self._state.detector.was_out(task.node, task.start_s, task.end_s)

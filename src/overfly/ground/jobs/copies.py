@@ -30,7 +30,6 @@ from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.job_estimate import JobEstimate
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.attempts import Attempts
-from overfly.model.fleets.fleet import GROUND
 from overfly.model.jobs.job import Job, unneeded_steps
 from overfly.model.jobs.plan import Output, Plan
 from overfly.model.messaging.messages import (
@@ -54,6 +53,8 @@ class Copies:
         self._released_s: dict[str, float] = {}
         self._told_s: dict[tuple[str, Output, int], float] = {}
         """For each satellite and piece, the time of the latest sighting that it was sent."""
+        self._unneeded: tuple[Plan | None, tuple[int, int], set[Output]] = None, (0, 0), set()
+        """The last answer, with its plan and the numbers of saved and of superseded outputs, which only grow."""
 
     # Too few
 
@@ -71,11 +72,11 @@ class Copies:
         end only hours from now, it cannot be relied on for the others either. A piece that has been there for long
         may have been on a station that has lost it, which the satellite cannot know.
         """
+        if not self._is_due(self._spares_asked_s, node):
+            return None
         now_s, held = self._state.now_s, self._holders.has_what(node)
         is_far_off = plan.is_repaired and plan.delivery_s > now_s + self._policy.far_off_s
         unplanned = held.keys() - self.unneeded(plan) if is_far_off or is_stalled else self._attempts.replaced
-        if not self._is_due(self._spares_asked_s, node):
-            return None
         alone: dict[Output, list[int]] = {}
         for output, first_reported_s in held.items():
             if output in unplanned or min(first_reported_s.values()) < now_s - BELIEVE_S:
@@ -97,11 +98,11 @@ class Copies:
         now_s, retry_s = self._state.now_s, self._policy.spare_retry_s
         if (over_s := max(now_s, plan.delivery_s) + retry_s) < start_s + BELIEVE_S:
             return {}
-        on_ground = {GROUND, *(station.name for station in self._state.fleet.stations)}
+        on_ground, tasks = self._state.fleet.ground_addresses, self._telemetry.index(plan).tasks
         news: dict[str, dict[tuple[str, float], dict[Output, list[int]]]] = {}
-        made_s = {task.output: task.start_s for task in plan.tasks if task.start_s <= now_s}
         for output in self._holders.has_what(node):
-            if over_s < made_s.get(output, start_s) + BELIEVE_S:
+            made_s = task.start_s if (task := tasks.get(output)) and task.start_s <= now_s else start_s
+            if over_s < made_s + BELIEVE_S:
                 continue
             for piece, seen in self._who_has(output).items():
                 for holder in (holder for holder in seen if holder not in on_ground and len(seen) > 1):
@@ -109,7 +110,7 @@ class Copies:
                     if output in self._telemetry.cloudy:  # Word of a station would have a look copied again.
                         others = [other for other in others if other not in on_ground] or others
                     other = max(others, key=seen.__getitem__)
-                    told_s = self._told_s.get((holder, output, piece), made_s.get(output, start_s))
+                    told_s = self._told_s.get((holder, output, piece), made_s)
                     if seen[other] >= told_s + retry_s:
                         self._told_s[holder, output, piece] = seen[other]
                         outputs = news.setdefault(holder, {}).setdefault((other, seen[other]), {})
@@ -155,16 +156,21 @@ class Copies:
         """
         if 0 < plan.delivery_s - self._state.now_s < self._policy.spare_retry_s:
             return {}
+        unneeded, most = self.unneeded(plan), self._policy.max_copies
+        listed = [
+            (o, nodes) for o, nodes in self._holders.listed().items() if len(nodes) > most or o in unneeded
+        ]
+        holding = {node for _, nodes in listed for node in nodes}
+        if not (due := {node for node in holding if self._is_due(self._released_s, node)}):
+            return {}
         # A station keeps all that it has until the job ends.
         is_station = self._state.fleet.is_station
         reported_s = {node: at_s for node, at_s in self._holders.working().items() if not is_station(node)}
-        unneeded = self.unneeded(plan)
-        listed = self._holders.listed().items()
-        holders = {output: [node for node in nodes if node in reported_s] for output, nodes in listed}
-        to_free = {
-            node for output in unneeded - self._attempts.superseded for node in holders.get(output, ())
+        due.intersection_update(reported_s)
+        holders = {
+            o: [n for n in nodes if n in reported_s] for o, nodes in listed if not due.isdisjoint(nodes)
         }
-        if any(self._is_due(self._released_s, node) for node in to_free):
+        if not (unneeded - self._attempts.superseded).isdisjoint(holders):
             unneeded = self.dispensable(plan)
         surplus: dict[str, dict[Output, list[int]]] = {}
         keepers: dict[str, dict[str, dict[Output, list[int]]]] = {}
@@ -177,7 +183,7 @@ class Copies:
                         pieces = keepers.setdefault(node, {}).setdefault(keeper, {})
                         pieces.setdefault(output, []).append(piece)
         orders: dict[str, Telecommand] = {}
-        for node in (node for node in surplus if self._is_due(self._released_s, node)):
+        for node in filter(due.__contains__, surplus):
             holdings, shares = _holdings(surplus[node]), keepers.get(node, {})
             some = {keeper: _holdings(share) for keeper, share in shares.items() if share != surplus[node]}
             since_s = {keeper: reported_s[keeper] for keeper in shares}
@@ -192,9 +198,9 @@ class Copies:
         """Yield each piece of `output`, with the `most` of `nodes` that are to keep it and those that need not."""
         reports = self._telemetry.satellites
         held = {node: self._holders.pieces(node, output) for node in sorted(nodes)}
-        readers = {task.node for task in plan.tasks if most and output in task.inputs}
-        down = self._state.detector.down
-        transfers = [t for t in plan.transfers if most and t.output == output and t.destination not in down]
+        index, down = self._telemetry.index(plan), self._state.detector.down
+        readers = index.readers.get(output, set()) if most else set()
+        transfers = [t for t in index.transfers.get(output, ()) if t.destination not in down] if most else []
         for piece in sorted(set[int]().union(*held.values())):
             have = [node for node, pieces in held.items() if piece in pieces]
             backers = {node for node in have if most and (output, piece) in reports[node].backing}
@@ -210,11 +216,18 @@ class Copies:
 
     def unneeded(self, plan: Plan) -> set[Output]:
         """Return the superseded attempts, and the plan's outputs that no step needs any more."""
-        saved = {task.output.step for task in plan.tasks if task.output in self._telemetry.saved}
-        steps = unneeded_steps(self._job.readers, saved) if saved else ()
-        return self._attempts.superseded.union(
-            task.output for task in plan.tasks if task.output.step in steps
-        )
+        saved, superseded = self._telemetry.saved, self._attempts.superseded
+        known_plan, known_sizes, unneeded = self._unneeded
+        if (sizes := (len(saved), len(superseded))) != known_sizes or plan is not known_plan:
+            index = self._telemetry.index(plan)
+            steps = (
+                unneeded_steps(self._job.readers, {o.step for o in saved if o in index.tasks})
+                if saved
+                else ()
+            )
+            unneeded = superseded.union(index.outputs[step] for step in steps if step in index.outputs)
+            self._unneeded = plan, sizes, unneeded
+        return unneeded
 
     def dispensable(self, plan: Plan) -> set[Output]:
         """Return the unneeded outputs, less any from which a saved one that has lost a holder may be made again."""

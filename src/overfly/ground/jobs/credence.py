@@ -17,9 +17,10 @@ from overfly.model.messaging.messages import Holding, Report
 
 class Credence:
     def __init__(self, fleet: Fleet, live: LiveJob) -> None:
-        self._fleet, self.live = fleet, live
+        self.live, self._job, self._era = live, live.plan.job, live.plan.era
         self._tasks = {task.output: task for task in live.plan.tasks}
-        self._sizes_mb = {task.output.step: task.size_mb for task in live.plan.tasks}
+        self._counts = {task.output.step: fleet.piece_count(task.size_mb) for task in live.plan.tasks}
+        """How many pieces each step's output has."""
 
     def of_report(self, node: str, report: Report) -> Report:
         """Return what is believed of a report from `node`."""
@@ -33,7 +34,7 @@ class Credence:
             return task.node == node if task else has_had_work and self._is_of_job(output)
 
         def of_its_steps(figures: dict[str, float]) -> dict[str, float]:
-            return {step: f for step, f in figures.items() if has_had_work and step in self._sizes_mb}
+            return {step: f for step, f in figures.items() if has_had_work and step in self._counts}
 
         return replace(
             report,
@@ -74,16 +75,14 @@ class Credence:
 
     def _is_piece(self, output: Output, index: int) -> bool:
         """Every attempt at a step that has yielded anything has the same number of pieces."""
-        return (
-            self._is_of_job(output) and index < self._fleet.artifact(self._sizes_mb[output.step]).piece_count
-        )
+        return self._is_of_job(output) and index < self._counts[output.step]
 
     def _has_limit(self, output: Output) -> bool:
         return self._is_of_job(output) and self.live.job.step[output.step].max_cloud_percent is not None
 
     def _is_of_job(self, output: Output) -> bool:
         """None of a job's attempts is from before its first plan."""
-        is_its_own = (
-            output.job_id == self.live.plan.job_id and output.attempt >= self.live.revisions[0].revision
+        is_its_own = output.job == self._job and output.era == self._era
+        return (
+            is_its_own and output.attempt >= self.live.revisions[0].revision and output.step in self._counts
         )
-        return is_its_own and output.step in self._sizes_mb

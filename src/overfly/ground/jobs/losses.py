@@ -6,9 +6,9 @@ hold alone: see `satellite/copies.py`. That goes for a product as for any other 
 """
 
 import math
-from collections.abc import Callable, Container, Iterator
-from functools import cache
-from itertools import product
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
+from itertools import pairwise
+from typing import NamedTuple
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.telemetry import JobTelemetry
@@ -20,6 +20,19 @@ from overfly.model.messaging.messages import (
     SuspectCopies,
     Telecommand,
 )
+
+_Lost = dict[Output, dict[str, float]]
+
+
+class _Quiet(NamedTuple):
+    """Says that all who can be reached have been told. Most reports change nothing of that."""
+
+    basis: tuple[_Lost, int, int, int, float]
+    """The losses, the numbers of holdings, reporters and detours, which only grow, and the allowance for lateness."""
+    until_s: float
+    """When a word is to be repeated, or another transfer of those outputs begins."""
+    down: set[str]
+    """Those who could not be reached."""
 
 
 class Losses:
@@ -36,7 +49,10 @@ class Losses:
         self._plan: Plan | None = None
         self._planned_s: dict[str, dict[Output, float]] = {}
         """When each node was first to send or receive each output."""
+        self._first_s = math.inf
+        """The earliest of those times."""
         self._transfers_of: dict[Output, list[Transfer]] = {}
+        self._quiet: _Quiet | None = None
 
     def replan(self, old: Plan, new: Plan) -> None:
         kept = set(new.transfers)
@@ -48,69 +64,85 @@ class Losses:
         It may be lost on its way, so it is repeated until the node would have sent a spare unasked. It is repeated
         beyond that while a piece has one holder, whose spare is pressing only if it knows of the loss.
         """
-        state, news = self._state, dict[str, dict[str, float]]()
-        down = self._holders.down()
+        state, down = self._state, self._holders.down()
         self._follow(plan)
-        if not (losses := self._losses(self._unheard(down))):
+        if not (losses := self._losses(down, unneeded(plan))):
             return {}
-        done_with = unneeded(plan)
+        telemetry, listed = self._telemetry, sum(map(len, self._holders.last_listed_s.values()))
+        basis = losses, listed, len(telemetry.satellites), len(telemetry.detours), state.allowance_s
+        quiet = self._quiet
+        if quiet and quiet.basis == basis and state.now_s < quiet.until_s and quiet.down <= down.keys():
+            return {}
+        news, unreached, begins_s = dict[str, dict[str, float]](), set[str](), math.inf
         for output, lost in losses.items():
-            if output not in done_with:
-                transfers = list(filter(self._has_begun, self._transfers_of.get(output, ())))
-                ends = (end for transfer in transfers for end in self._ends(transfer))
-                holders = (node for node, had in self._holders.last_listed_s.items() if output in had)
-                nodes = *holders, *ends, *self._relays(output, transfers)
-                for node, (other, at_s) in product(dict.fromkeys(nodes), lost.items()):
-                    if node not in down and node != other:
-                        word = news.setdefault(node, {})
-                        word[other] = max(at_s, word.get(other, at_s))
+            transfers = []
+            for transfer in self._transfers_of.get(output, ()):
+                if self._has_begun(transfer):
+                    transfers.append(transfer)
+                else:
+                    begins_s = min(begins_s, transfer.route[0].opens_s)
+            for node in self._concerned(output, transfers):
+                if node in down:
+                    unreached.add(node)
+                    continue
+                for other, at_s in lost.items():
+                    if other != node and at_s > (word := news.setdefault(node, {})).get(other, -math.inf):
+                        word[other] = at_s
         due = {node: lost for node, lost in news.items() if self._is_due(node, lost)}
         self._told.update((node, (lost, state.now_s)) for node, lost in due.items())
+        told_s = min((self._told[node][1] for node in news), default=math.inf)
+        self._quiet = _Quiet(
+            basis, min(begins_s, told_s + state.fleet.policy.repair.spare_retry_s), unreached
+        )
         return {node: SuspectCopies(lost, plan.job) for node, lost in due.items()}
 
-    def _unheard(self, down: dict[str, float]) -> dict[str, float]:
-        """Leave out the stations of which only the passes fail. Their heartbeats show that they have lost nothing."""
-        state = self._state
-        silent = state.silent_since_s() if down else {}
-        return {
-            node: at_s for node, at_s in down.items() if node in silent or not state.fleet.is_station(node)
-        }
+    def _concerned(self, output: Output, transfers: list[Transfer]) -> Iterable[str]:
+        """Return the nodes that have held `output`, or that have a part in these of its transfers."""
+        holders = [node for node, had in self._holders.last_listed_s.items() if output in had]
+        ends = [end for transfer in transfers for end in self._ends(transfer)]
+        return dict.fromkeys((*holders, *ends, *self._relays(output, transfers)))
+
+    def _is_unheard(self, node: str) -> bool:
+        """A station of which only the passes fail has lost nothing, as its heartbeats show."""
+        return not self._state.fleet.is_station(node) or node in self._state.unreachable_stations()
 
     def _follow(self, plan: Plan) -> None:
         """Index a new plan. Every report on the job asks for notices, which must not take a walk through all of it."""
         if plan is self._plan:
             return
-        self._plan, self._transfers_of, self._planned_s = plan, {}, {}
+        self._plan, self._transfers_of, self._planned_s, self._quiet = plan, {}, {}, None
         for transfer in (*self._transfers, *plan.transfers):
             self._transfers_of.setdefault(transfer.output, []).append(transfer)
             for end in self._ends(transfer):
                 since_s, opens_s = self._planned_s.setdefault(end, {}), transfer.route[0].opens_s
                 since_s[transfer.output] = min(opens_s, since_s.get(transfer.output, opens_s))
+        self._first_s = min((min(since_s.values()) for since_s in self._planned_s.values()), default=math.inf)
 
-    def _ends(self, transfer: Transfer) -> Iterator[str]:
+    def _ends(self, transfer: Transfer) -> list[str]:
         address = self._state.fleet.address
-        return (end for end in (transfer.source, transfer.destination) if address(end) == end)
+        return [end for end in (transfer.source, transfer.route[-1].to) if address(end) == end]
 
-    def _losses(self, down: dict[str, float]) -> dict[Output, dict[str, float]]:
-        """Return the holders that each output has lately lost, and by when."""
-        holders, now_s, losses = self._holders, self._state.now_s, dict[Output, dict[str, float]]()
-        has_lone_piece = cache(self._has_lone_piece)
+    def _losses(self, down: Mapping[str, float], unneeded: Container[Output]) -> _Lost:
+        """Return the holders that each needed output has lately lost, and by when."""
+        holders, now_s, losses = self._holders, self._state.now_s, _Lost()
+        first_s, is_lone = min(self._first_s, holders.first_listed_s), dict[Output, bool]()
         for node in self._planned_s | holders.last_listed_s:
-            if node in down or holders.may_have_emptied(node, self._first_s(node)):
-                begun_s = {output: s for output, s in self._planned_s.get(node, {}).items() if s <= now_s}
-                for output, since_s in (begun_s | holders.last_listed_s.get(node, {})).items():
-                    if node in down:
-                        lost_s = self._noticed_s.setdefault((node, down[node]), now_s)
-                    else:
-                        lost_s = holders.emptied_s(node, output, since_s)
-                    if now_s < lost_s + BELIEVE_S or (lost_s > -math.inf and has_lone_piece(output)):
-                        losses.setdefault(output, {})[node] = lost_s
+            is_down = node in down and self._is_unheard(node)
+            if not (is_down or holders.may_have_emptied(node, first_s)):
+                continue
+            begun_s = {output: s for output, s in self._planned_s.get(node, {}).items() if s <= now_s}
+            for output, since_s in (begun_s | holders.last_listed_s.get(node, {})).items():
+                if is_down:
+                    lost_s = self._noticed_s.setdefault((node, down[node]), now_s)
+                else:
+                    lost_s = -math.inf if output in unneeded else holders.emptied_s(node, output, since_s)
+                if lost_s == -math.inf or output in unneeded:
+                    continue
+                if not (is_recent := now_s < lost_s + BELIEVE_S) and output not in is_lone:
+                    is_lone[output] = self._has_lone_piece(output)
+                if is_recent or is_lone[output]:
+                    losses.setdefault(output, {})[node] = lost_s
         return losses
-
-    def _first_s(self, node: str) -> float:
-        """Return a time before which a restart of `node` has cost the job nothing that it has not reported since."""
-        times_s = self._planned_s.get(node, {}) | self._holders.last_listed_s.get(node, {})
-        return min(times_s.values())
 
     def _has_lone_piece(self, output: Output) -> bool:
         return any(
@@ -119,10 +151,11 @@ class Losses:
 
     def _relays(self, output: Output, transfers: list[Transfer]) -> Iterator[str]:
         """Yield the satellites that may be relaying a piece of `output`, now or later."""
-        state, is_station = self._state, self._state.fleet.is_station
+        state = self._state
+        now_s, late_s, stations = state.now_s, state.allowance_s + ON_TIME_S, state.fleet.station_names
         for transfer in transfers:
-            for hop, onward in zip(transfer.route, transfer.route[1:], strict=False):
-                if state.now_s < onward.end_s + state.allowance_s + ON_TIME_S and not is_station(hop.to):
+            for hop, onward in pairwise(transfer.route):
+                if now_s < onward.end_s + late_s and hop.to not in stations:
                     yield hop.to
         if any(detour.output == output for detour in self._telemetry.detours.values()):
             yield from self._telemetry.satellites  # A relay at which a detour waits reports the job.

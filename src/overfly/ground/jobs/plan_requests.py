@@ -118,7 +118,7 @@ class PlanRequests:
 
         Nothing is in doubt while the plan's commands are held back.
         """
-        policy, progress, avoid = self._state.fleet.policy, self.progress(live), self._state.to_avoid()
+        policy = self._state.fleet.policy
         due_s = Standing(live.job, live.plan, record.start_s, record.due_s - live.unseen_s).moved_by_s(policy)
         if self._setbacks.latest is not None or self._telemetry.cloudy or live.looks:
             asked = RequestPlan("improved", [], Terms(live.plan))
@@ -126,6 +126,7 @@ class PlanRequests:
             return (
                 None if is_delayed else replace(self.plan_request(asked, record, live, from_s), due_s=due_s)
             )
+        progress, avoid = self.progress(live), self._state.to_avoid()
         is_sound = len(progress.sound) == len(live.plan.tasks) and avoid.isdisjoint(
             c.node for c in progress.copies
         )

@@ -85,8 +85,8 @@ class Revival:
 
     def notice_turned_up(self, node: str, plan: Plan) -> bool:
         """Note which replaced attempts the latest report of `node` makes whole. Return whether any is new."""
-        held = self._telemetry.holders.has_what(node)
-        found = self._whole(held, self._tasks).difference(self._found, (task.output for task in plan.tasks))
+        held, chosen = self._telemetry.holders.has_what(node), self._telemetry.index(plan).tasks
+        found = self._whole((held.keys() - self._found).difference(chosen), self._tasks)
         self._found |= found
         return bool(found)
 

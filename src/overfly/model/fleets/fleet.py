@@ -613,7 +613,10 @@ class Fleet(Struct, frozen=True, dict=True):
 
     def artifact(self, size_mb: float, readers: tuple[str, ...] = ()) -> Artifact:
         """Return the `Artifact` for an output of `size_mb`, divided into equal pieces of at most `piece_mb`."""
-        return Artifact(size_mb, max(1, math.ceil(size_mb / self.settings.piece_mb - 1e-9)), readers)
+        return Artifact(size_mb, self.piece_count(size_mb), readers)
+
+    def piece_count(self, size_mb: float) -> int:
+        return max(1, math.ceil(size_mb / self.settings.piece_mb - 1e-9))
 
     @cached_property
     def names(self) -> tuple[str, ...]:
@@ -693,19 +696,23 @@ class Fleet(Struct, frozen=True, dict=True):
         batch_s = max(math.ceil(self.batch_mb / lane_mb_per_s), 1)
         return _PERIOD_BATCHES * batch_s, round(_PERIOD_BATCHES * share) * batch_s
 
+    @cached_property
+    def station_names(self) -> frozenset[str]:
+        return frozenset(station.name for station in self.stations)
+
     def is_station(self, name: str) -> bool:
-        return self.index.get(name, -1) >= len(self.satellites)
+        return name in self.station_names
 
     @cached_property
     def ground_addresses(self) -> frozenset[str]:
-        return frozenset((GROUND, *(station.name for station in self.stations)))
+        return self.station_names | {GROUND}
 
     def is_on_ground(self, address: str) -> bool:
-        return address == GROUND or self.is_station(address)
+        return address in self.ground_addresses
 
     def address(self, name: str) -> str:
         """Return the address under which a node holds data.
 
         That is its name. But where lines are not limited, one station is as good as another, and all are GROUND.
         """
-        return GROUND if self.is_station(name) and name not in self.working_stations else name
+        return GROUND if name in self.station_names and name not in self.working_stations else name

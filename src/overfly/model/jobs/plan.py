@@ -319,7 +319,8 @@ class Plan(Extensible, frozen=True, dict=True):
         return uses
 
     def booked_passes(self) -> tuple[BookedPass, ...]:
-        return tuple(dict.fromkeys(filter(None, (transfer.booked_pass for transfer in self.transfers))))
+        booking = (t for t in self.transfers for hop in t.route if hop.booked_until_s)
+        return tuple(dict.fromkeys(filter(None, (transfer.booked_pass for transfer in booking))))
 
     def passes(self, fleet: Fleet) -> list[tuple[str, str, float]]:
         """Return the satellite, the station and the start of each pass that carries data or a command of the plan."""

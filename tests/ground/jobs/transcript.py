@@ -153,7 +153,7 @@ def _in_words(action: act.Action) -> str:
         case act.LogFailure(failure=failure):
             about = ", ".join(sorted(_ROLES.get(node, node) for node in failure.about))
             return f"failure {failure.tag()}: {about}"
-        case act.SendToSatellite(satellite, telecommand):
+        case act.SendToSatellite(satellite, telecommand) | act.Notify(satellite, telecommand):
             return f"{_ORDERS[type(telecommand)]} to {_ROLES[satellite]}"
         case act.SendToStation():
             return f"{type(action.message).__name__.lower()} to {_ROLES[action.station]}"

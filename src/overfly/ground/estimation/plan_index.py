@@ -65,7 +65,13 @@ class PlanIndex:
     @cached_property
     def carriers(self) -> set[str]:
         """The nodes that send, relay or receive any transfer."""
-        return set[str]().union(*(leg.nodes for legs in self.legs.values() for leg in legs))
+        transfers = self.plan.transfers
+        return {t.source for t in transfers} | {hop.to for t in transfers for hop in t.route}
+
+    @cached_property
+    def nodes(self) -> set[str]:
+        """The nodes that make, hold or carry any of the plan's data, unlike those that only relay commands."""
+        return self.carriers | {task.node for task in self.plan.tasks} | {c.node for c in self.plan.copies}
 
     @cached_property
     def carried_from_s(self) -> float:

@@ -12,7 +12,7 @@ from overfly.model.events.failures import Failure
 from overfly.model.jobs.history import Cause, JobHistory
 from overfly.model.jobs.job import JobRecord
 from overfly.model.jobs.plan import CommandRoute, Plan, Progress
-from overfly.model.messaging.messages import Telecommand
+from overfly.model.messaging.messages import NoteSightings, SuspectCopies, Telecommand
 
 
 class Log(Struct):
@@ -37,6 +37,13 @@ class SendToSatellite(Struct):
     satellite: str
     telecommand: Telecommand
     way: CommandRoute
+
+
+class Notify(Struct):
+    """Put word of other holders in the satellite's next bulletin, which finds its own route."""
+
+    satellite: str
+    word: SuspectCopies | NoteSightings
 
 
 class SendToStation(Struct):
@@ -142,6 +149,7 @@ Action = (
     | LogFailure
     | DoubtCopies
     | SendToSatellite
+    | Notify
     | SendToStation
     | IfStillLeading
     | SetTimer

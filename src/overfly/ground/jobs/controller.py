@@ -348,7 +348,8 @@ class JobController:
                 return self._collection.add(event)
             case events.NodeChanged():
                 self._commands.node_changed(event.node)
-                self._reviews.node_changed(event.node)
+                if self._replanner.depends_on(event.node, self.live):
+                    self._reviews.node_changed(event.node)
             case events.OutageAnnounced():
                 self._reviews.check_outages(self.live.plan)
             case RoomTaken():
@@ -387,7 +388,7 @@ class JobController:
         if order and self._commands.send(node, order):
             self._copies.note_spares_asked(node)
         for holder, word in self._copies.sightings(node, plan, self.record.start_s).items():
-            self._commands.send(holder, word)
+            self._commands.notify(holder, word)
         self._retakes.reported(report.cloudy, plan)
         self._reviews.reported(event, plan, has_turned_up=self._attempts.revival.notice_turned_up(node, plan))
         self._reviews.is_wanted |= self._replanner.has_new_measure
@@ -552,7 +553,7 @@ class JobController:
 
     def _tell_of_losses(self) -> None:
         for node, word in self._losses.notices(self.live.plan, self._copies.unneeded).items():
-            self._commands.send(node, word)
+            self._commands.notify(node, word)
 
     def _free_surplus(self) -> None:
         for node, order in self._copies.release_orders(self.live.plan).items():

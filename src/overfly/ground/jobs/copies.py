@@ -89,7 +89,7 @@ class Copies:
         """Note that a `spare_order` has left. One that found no route is given again at the node's next report."""
         self._spares_asked_s[node] = self._state.now_s
 
-    def sightings(self, node: str, plan: Plan, start_s: float) -> dict[str, Telecommand]:
+    def sightings(self, node: str, plan: Plan, start_s: float) -> dict[str, NoteSightings]:
         """Return, by satellite, word of the other holders of the pieces that `node` has just reported.
 
         Without such word, a satellite sends a spare. None is needed if the job, which began at `start_s`, will have

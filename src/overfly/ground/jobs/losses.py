@@ -18,7 +18,6 @@ from overfly.model.messaging.messages import (
     BELIEVE_S,
     ON_TIME_S,
     SuspectCopies,
-    Telecommand,
 )
 
 _Lost = dict[Output, dict[str, float]]
@@ -58,7 +57,7 @@ class Losses:
         kept = set(new.transfers)
         self._transfers.update((t, None) for t in old.transfers if t not in kept and self._has_begun(t))
 
-    def notices(self, plan: Plan, unneeded: Callable[[Plan], Container[Output]]) -> dict[str, Telecommand]:
+    def notices(self, plan: Plan, unneeded: Callable[[Plan], Container[Output]]) -> dict[str, SuspectCopies]:
         """Return, by node, the word of losses that is due.
 
         It may be lost on its way, so it is repeated until the node would have sent a spare unasked. It is repeated

@@ -1,6 +1,6 @@
 """Decides when a job is next *reviewed*. `replanning.py` has what a review does.
 
-A job is reviewed when telemetry shows it off plan, when a node that it depends on changes, when an outage is
+A job is reviewed when telemetry shows it off plan, when a node that its data depends on changes, when an outage is
 announced, when its room in a store is taken, and when its product is overdue.
 
 A plan whose commands are still held back is reviewed when they leave, since what is over by then does it no harm. Only

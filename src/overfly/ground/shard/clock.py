@@ -7,9 +7,18 @@ it was, and at first nothing, until a bound rules that out. The time never goes 
 import math
 from collections.abc import Callable
 from functools import partial
+from typing import NamedTuple, TypeVar
 
 from overfly.ground.network.clocks import tolerated_s
 from overfly.model.ports import ShardHost
+
+_Result = TypeVar("_Result")
+
+
+class _Reading(NamedTuple):
+    frozen_s: float
+    speed: float
+    now_s: float
 
 
 class OnSequencersTime:
@@ -20,14 +29,23 @@ class OnSequencersTime:
         self.connect, self.disconnect, self.tell = host.connect, host.disconnect, host.tell
         self.name, self.sealing_key, self.signing_key = host.name, host.sealing_key, host.signing_key
         self._added_s, self._latest_s = 0.0, -math.inf
+        self._held: _Reading | None = None
+
+    def at_one_instant(self, work: Callable[[], _Result]) -> _Result:
+        """Do `work` by one reading of the clock. A controller would read it some dozens of times for each event."""
+        self._held = _Reading(self.frozen_s, self.speed, self.now())
+        try:
+            return work()
+        finally:
+            self._held = None
 
     @property
     def speed(self) -> float:
-        return self._host.speed
+        return self._held.speed if self._held else self._host.speed
 
     @property
     def frozen_s(self) -> float:
-        return self._host.frozen_s
+        return self._held.frozen_s if self._held else self._host.frozen_s
 
     @property
     def behind_s(self) -> float:
@@ -47,6 +65,8 @@ class OnSequencersTime:
         self._added_s = min(max(added_s, -most_s), most_s)
 
     def now(self) -> float:
+        if self._held:
+            return self._held.now_s
         if (now_s := self._host.now() + self._added_s) > self._latest_s:
             self._latest_s = now_s
         return self._latest_s

@@ -29,10 +29,10 @@ from overfly.ground.stream.link import Link
 from overfly.ground.uplink import CommandRouter, Uplinks
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
-from overfly.model.messaging.messages import Bulletin, EndJobs, Execute, NoteSightings, SuspectCopies
+from overfly.model.messaging.messages import Bulletin, EndJobs, Execute
 from overfly.model.ports import ShardHost
 
-_Sending = act.SendToSatellite | act.SendToStation
+_Sending = act.SendToSatellite | act.Notify | act.SendToStation
 _Event = act.Log | act.LogFailure
 Deed = _Sending | _Event | act.IfStillLeading
 
@@ -100,10 +100,9 @@ class Deeds:
 
     def _send(self, number: int) -> None:
         key, deed = self._unconfirmed[number]
-        match deed:
-            case act.SendToSatellite(telecommand=SuspectCopies() | NoteSightings() as word) if deed.way.route:
-                del self._unconfirmed[number]
-                return self._bulletins.add(key, deed.satellite, word)
+        if isinstance(deed, act.Notify):
+            del self._unconfirmed[number]
+            return self._bulletins.add(key, deed.satellite, deed.word)
         relay = self._as_relay(key, deed)
         if relay and relay.station not in self.streams:
             return self._ask(number, relay)

@@ -18,6 +18,7 @@ from overfly.ground.jobs import actions as act
 from overfly.ground.jobs import events
 from overfly.ground.jobs.controller import JobController, State
 from overfly.ground.records.schema import LiveJob, pack
+from overfly.ground.shard.clock import OnSequencersTime
 from overfly.ground.shard.deeds import Deed, Deeds
 from overfly.ground.shard.dependents import Dependents
 from overfly.ground.shard.movable import MovableJobs
@@ -33,14 +34,18 @@ from overfly.model.jobs.job import JobRecord
 from overfly.model.jobs.packed import packed
 from overfly.model.jobs.sources import NO_NEED, NeedChanged, SourcesChanged
 from overfly.model.messaging.messages import Report, Telemetry
-from overfly.model.ports import ShardHost
 
 _NOT_WRITING = (State.FOLLOWING, State.COLLECTING, State.PLANNING)
 
 
 class JobRunner:
     def __init__(
-        self, host: ShardHost, state: FleetState, handlers: Handlers, router: CommandRouter, deeds: Deeds
+        self,
+        host: OnSequencersTime,
+        state: FleetState,
+        handlers: Handlers,
+        router: CommandRouter,
+        deeds: Deeds,
     ) -> None:
         self._host, self._state, self._router, self._deeds = host, state, router, deeds
         self.controllers: dict[str, JobController] = {}
@@ -206,7 +211,7 @@ class JobRunner:
 
     def _actions_for(self, controller: JobController, event: events.Event) -> list[act.Action]:
         try:
-            return controller.handle(event)
+            return self._host.at_one_instant(partial(controller.handle, event))
         except Exception as error:
             self._log_error(controller, error)
             if isinstance(event, events.Planned | events.Moved):

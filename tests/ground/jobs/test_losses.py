@@ -1,11 +1,13 @@
 """Who is told that a holder of one job's capture is lost. `one_job.py` has the plan."""
 
 import pytest
+from msgspec.structs import replace
 
 from overfly.ground.estimation.holders import Holders
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.losses import Losses
 from overfly.ground.network.messages import Heartbeat
+from overfly.model.jobs.plan import Hop
 from overfly.model.messaging.messages import Holding
 from tests.ground.one_job import CAMERA, CAPTURE, FLEET, MERGER, PLAN, PRODUCT, RELAY, STATION, Ground
 
@@ -81,3 +83,31 @@ def test_a_station_whose_passes_fail_has_lost_no_copy_unless_it_is_silent_too(is
     assert STATION in ground.state.detector.down
     told = {node: list(word.lost) for node, word in losses.notices(PLAN, lambda _: ()).items()}
     assert told == ({MERGER: [STATION]} if is_silent else {})
+
+
+def test_a_holder_that_turns_up_after_the_others_were_told_is_told_at_once() -> None:
+    ground = Watcher()
+    ground.goes_down(CAMERA)
+    ground.tells()
+    ground.hears(FLEET.names[5], 0)
+    assert ground.tells() == {FLEET.names[5]: [CAMERA]}
+
+
+def test_so_is_a_relay_that_was_down_then() -> None:
+    ground = Watcher()
+    ground.goes_down(CAMERA)
+    ground.goes_down(RELAY)
+    assert RELAY not in ground.tells()
+    ground.at(250)
+    ground.state.detector.hear(RELAY, 0, 250)
+    assert ground.tells() == {RELAY: [CAMERA]}
+
+
+def test_so_are_the_nodes_of_a_transfer_that_has_begun_since() -> None:
+    ground, (first, down) = Watcher(), PLAN.transfers
+    later = replace(first, source=MERGER, route=(Hop(FLEET.names[5], 260, 270, 280),))
+    plan = replace(PLAN, transfers=(first, later, down))
+    ground.goes_down(CAMERA)
+    assert list(ground.losses.notices(plan, lambda _: ())) == [MERGER, RELAY]
+    ground.at(260)
+    assert list(ground.losses.notices(plan, lambda _: ())) == [FLEET.names[5]]

@@ -7,6 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.ground.estimation.job_estimate import JobEstimate
+from overfly.ground.jobs.actions import Notify
+from overfly.ground.jobs.controller import State
+from overfly.ground.jobs.copies import Copies
 from overfly.ground.jobs.losses import Losses
 from overfly.model.jobs.plan import Output
 from overfly.model.messaging.messages import BELIEVE_S, Holding
@@ -110,3 +113,50 @@ def test_an_output_is_searched_for_lone_pieces_once_however_many_holders_it_has_
     ground.tells()
     ground.at(240 + BELIEVE_S)
     assert calls(Losses, "_has_lone_piece", ground.tells) == 1
+
+
+def test_nobody_is_sought_to_tell_of_a_loss_until_a_report_brings_news() -> None:
+    ground = Watcher()
+    ground.goes_down(CAMERA)
+    assert ground.tells()
+    ground.at(250)
+    assert calls(Losses, "_concerned", ground.tells) == 0
+
+
+def test_copies_that_cannot_be_spared_are_not_looked_at_again_until_their_holders_change() -> None:
+    ground, backing = Owner(), (Holding(CAPTURE, (0, 1)),)
+    for holder in OTHERS[:4]:
+        ground.hears(holder, backing=backing)
+    assert not ground.frees()
+    ground.at(360)
+    ground.hears(OTHERS[3], backing=backing)
+    assert calls(Copies, "_divide", ground.frees) == 0
+    ground.at(370)
+    ground.hears(OTHERS[3])
+    assert ground.frees() == {OTHERS[3]}
+
+
+def test_a_job_seeks_no_route_for_word_of_a_loss_since_its_bulletin_does() -> None:
+    job = Transcript().start()
+    job.at(230)
+    job.hears(CAMERA, holds=(Holding(CAPTURE, (0, 1)),))
+    job.at(240)
+    job.loses(CAMERA)
+    assert calls(Transcript, "route", lambda: job.planned(None)) == 0
+    assert {action.satellite for action in job.actions if isinstance(action, Notify)} == {RELAY, MERGER}
+
+
+@pytest.mark.parametrize(("node", "estimates"), [(OTHERS[0], 0), (RELAY, 1)])
+def test_a_job_is_reviewed_only_for_a_node_that_its_data_depends_on(node: str, estimates: int) -> None:
+    job = Transcript().start()
+    job.at(500)
+    assert calls(JobEstimate, "__init__", lambda: job.loses(node)) == estimates
+
+
+def test_a_job_that_waits_for_a_repair_proves_only_once_that_it_needs_one() -> None:
+    job = Transcript().start()
+    job.at(100)
+    assert calls(JobEstimate, "__init__", lambda: job.loses(CAMERA)) == 2
+    job.planned(None)
+    assert calls(JobEstimate, "__init__", job.timer_fires) == 1
+    assert job.controller.state is State.PLANNING

@@ -95,6 +95,8 @@ class JobTelemetry:
     """The sequencer's latest word of when the job's readers need its product."""
     due_s: float = math.inf
     """The job's deadline. A piece that is overdue is not taken for slow beyond that."""
+    changes_of_stock: int = 0
+    """How many reports have changed what a node holds, or must keep."""
     _index: PlanIndex | None = None
 
     def index(self, plan: Plan) -> PlanIndex:
@@ -108,11 +110,12 @@ class JobTelemetry:
         last = self.satellites.get(telemetry.node)
         if last is not None and last.at_s >= telemetry.at_s:
             return False
+        held = self.holders.has_what(telemetry.node)
         self.holders.add(telemetry, report.held)
         if telemetry.lags:
             self.lagged_s = max(self.lagged_s, telemetry.at_s)
         behind = {run.output: run.end_s for run in report.behind}
-        self.satellites[telemetry.node] = SatelliteReport(
+        self.satellites[telemetry.node] = latest = SatelliteReport(
             telemetry.at_s,
             telemetry.boot_s,
             behind,
@@ -121,6 +124,8 @@ class JobTelemetry:
             _pieces_in(report.strays),
             _pieces_in(report.handed_over),
         )
+        if last is None or last.backing != latest.backing or held != self.holders.has_what(telemetry.node):
+            self.changes_of_stock += 1
         self.ends_s.update((run.output, run.end_s) for run in report.runs)
         self.made.update(run.output for run in report.runs if run.end_s <= telemetry.at_s)
         self.saved.update(report.saved)

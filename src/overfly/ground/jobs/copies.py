@@ -55,6 +55,8 @@ class Copies:
         """For each satellite and piece, the time of the latest sighting that it was sent."""
         self._unneeded: tuple[Plan | None, tuple[int, int], set[Output]] = None, (0, 0), set()
         """The last answer, with its plan and the numbers of saved and of superseded outputs, which only grow."""
+        self._found_none: tuple[object, float] = None, 0
+        """What was known at the last look for surplus, if that found none, and when it was."""
 
     # Too few
 
@@ -152,7 +154,8 @@ class Copies:
     def release_orders(self, plan: Plan) -> dict[str, Telecommand]:
         """Return, by satellite, the orders to delete pieces that are not needed or have too many holders.
 
-        No order is worth sending shortly before the delivery, which frees everything.
+        No order is worth sending shortly before the delivery, which frees everything. Copies that could not be
+        spared are looked at again once the holders have changed, and otherwise only now and then.
         """
         if 0 < plan.delivery_s - self._state.now_s < self._policy.spare_retry_s:
             return {}
@@ -167,6 +170,9 @@ class Copies:
         is_station = self._state.fleet.is_station
         reported_s = {node: at_s for node, at_s in self._holders.working().items() if not is_station(node)}
         due.intersection_update(reported_s)
+        basis = due, reported_s.keys(), self._basis(plan)
+        if basis == self._found_none[0] and self._state.now_s < self._found_none[1] + self._policy.retry_s:
+            return {}
         holders = {
             o: [n for n in nodes if n in reported_s] for o, nodes in listed if not due.isdisjoint(nodes)
         }
@@ -190,7 +196,15 @@ class Copies:
             orders[node] = Release(holdings, plan.revision, since_s, kept=some)
             self._holders.free(node, holdings, self._state.now_s + self._policy.spare_retry_s)
             self._released_s[node] = self._state.now_s
+        self._found_none = None if orders else basis, self._state.now_s
         return orders
+
+    def _basis(self, plan: Plan) -> object:
+        """Return what stays equal for as long as there is no news of the job's copies."""
+        telemetry = self._telemetry
+        down = telemetry.index(plan).nodes.intersection(self._state.detector.down)
+        counts = telemetry.changes_of_stock, len(telemetry.saved), len(self._attempts.superseded)
+        return plan.revision, counts, down, self._holders.on_ground()
 
     def _divide(
         self, output: Output, nodes: list[str], most: int, plan: Plan

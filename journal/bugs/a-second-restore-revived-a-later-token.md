@@ -1,6 +1,6 @@
 # A second restore revived a revoked token that was made after the backup
 
-**Mechanism.** Backup and restore. **Harm.** Other broken promise.
+**Mechanism.** Backup and restore. **Harm.** Security hole, crash or hang.
 
 **How it showed.** A token was made after the backup, and later replaced. A first restore had only a disk from in between, and kept it. A second had all the disks of both fleets, and the revoked token still worked.
 

@@ -15,3 +15,7 @@ The first version made the promise only to the two roomiest sites. When one of t
 **Cost.** On a disk that is short of room, a copy waits a few seconds for the leader's word. A copy may take the room of a job that is further off. New jobs are then refused, and that job may fail if nobody makes room in the hours that are left. Where the disks cannot hold both a copy and the jobs of the next hours, the copy still waits.
 
 **Test.** `test_a_lone_product_is_copied_into_room_that_is_needed_only_in_five_days`, `test_a_copy_takes_room_that_an_admitted_job_can_find_at_other_sites` and `test_a_disk_that_is_too_small_for_the_admitted_jobs_takes_a_copy` fail without the fix. `test_the_room_of_a_later_job_is_kept_once_its_time_is_near` fails with its first version.
+
+**Why the later job still fails.** Where the disks cannot hold both the copies and that job's product, there are three ways, and each breaks a promise.
+To keep the job's room leaves a delivered product on one disk for days, which was this bug. To give the room back later deletes one of a product's two copies, which no node may do.
+To let the job fail loses nothing: new jobs are refused for hours before, which names the disks, and `overfly reclaim` can read its product from the stations. So that stays, and `tests/known_issues/test_later_jobs_room.py` shows it.

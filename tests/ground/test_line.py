@@ -124,6 +124,19 @@ def test_pieces_that_a_pressing_copy_has_held_up_take_no_time_that_is_left_to_ot
     assert max(arrived_s[f"{s}"] - (s + 2) for s in range(period_s, period_s + 20, 2)) <= 2 * msg.TURN_S
 
 
+def test_a_pressing_copy_that_is_nearly_whole_gives_way_to_no_later_one() -> None:
+    network, sent = Network(), list[str]()
+    period_s, kept_s = small_ground(100).kept_line_time_s(0.8)
+    for peer, at_s in ((B, 0), (C, 15)):
+        network.timeline.run_until(period_s - kept_s + at_s)
+        network.lines[A].carry(
+            crossing := Crossing(peer, 250, lambda: True, partial(sent.append, peer), False)
+        )
+        network.lines[A].hurry(crossing, msg.LostCopy(peer, ("lost",)))
+    network.played()
+    assert sent == [B, C]
+
+
 def test_a_copy_that_can_wait_gives_way_to_a_later_one_that_cannot() -> None:
     network, sent = Network(), list[str]()
     for peer in (B, C):

@@ -498,3 +498,17 @@ def test_lost_products_have_two_copies_within_forty_minutes_though_the_lines_are
     stage.run(2400)
     sites = [*others, erased] if down_s < 2400 else others
     assert all(sum(key in products_at(stage, site) for site in sites) >= 2 for key in keys)
+
+
+@pytest.mark.parametrize("is_booked", [True, False])
+def test_every_product_has_two_copies_half_an_hour_after_a_site_is_lost(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_booked: bool
+) -> None:
+    stage, keys, (erased, *others) = with_booked_lines(tmp_path, monkeypatch)
+    for record in () if is_booked else stage.records():
+        if not record.ended:
+            stage.ask(stage.leader(), "cancel", record.key)
+    assert products_at(stage, erased).intersection(keys)
+    stage.strike("dropout", erased, for_s=3 * HOUR_S)
+    stage.run(HOUR_S / 2)
+    assert min(sum(key in products_at(stage, site) for site in others) for key in keys) >= 2

@@ -16,6 +16,7 @@ from overfly.ground.network.messages import LostCopy, Slot
 from overfly.model.messaging.bundles import DataBundle
 
 _BY_PLACE, _BY_SLOT = attrgetter("place"), attrgetter("slot.start_s", "place")
+_BY_REST = attrgetter("uncrossed_s")
 _BY_NEED = attrgetter("crossing.is_for_client", "crossing.can_wait")
 
 
@@ -106,9 +107,10 @@ class LineQueue:
     def contenders(self, now_s: float) -> Iterator[Queued]:
         """Yield all that may have the next turn, now or later.
 
-        Copies of products go one at a time, since each is of use only when whole.
+        Copies of products go one at a time, since each is of use only when whole. So of those that are
+        pressing, the one that is nearest its end comes first.
         """
-        yield from self._pressing
+        yield from sorted(self._pressing, key=_BY_REST)
         for queued in self._booked:
             yield queued
             if queued.slot and queued.slot.start_s > now_s:

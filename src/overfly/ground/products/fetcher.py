@@ -53,17 +53,14 @@ class Fetcher:
         self._for_clients: dict[tuple[str, str, int], Future[Fetched | None]] = {}
         self._due_s = self._ended_s = -math.inf
         """When the latest copy would be here if all had had their share of the line, and when one last ended."""
+        self._behind_s = -math.inf
+        """From when the repair is behind, unless the latest copy has come by then."""
 
     @property
     def is_behind(self) -> bool:
         """Whether the copies that this site needs have had less than their share of its line."""
         is_fetching = self.has_limited_line and bool(self.queue.first.coming_mb or self.queue.last.coming_mb)
         return is_fetching and self._host.now() > self._behind_s
-
-    @property
-    def _behind_s(self) -> float:
-        """From when the repair is behind, unless the latest copy has come by then."""
-        return self._due_s + self._fleet.policy.stations.repair_patience_s
 
     def need(self, later_mb: float) -> Need | None:
         """Return what the copies that cannot wait will take from jobs, with `later_mb` not yet asked for."""
@@ -137,10 +134,13 @@ class Fetcher:
         )
 
     def _set_due(self, delivery: Delivery) -> None:
+        """A repair stays behind until it has caught up. A copy's own time counts towards the patience with it."""
         policy, now_s = self._fleet.policy.stations, self._host.now()
         is_new_repair = now_s > self._ended_s + policy.repair_patience_s
         from_s = now_s if is_new_repair else min(now_s, max(self._due_s, now_s - policy.repair_arrears_s))
         self._due_s = from_s + self._share_s(delivery.part_mb)
+        if from_s == now_s or now_s <= self._behind_s:
+            self._behind_s = max(self._due_s, from_s + policy.repair_patience_s)
 
     def _share_s(self, size_mb: float) -> float:
         """Return how long copies of that size take in their share of the line."""

@@ -148,6 +148,29 @@ def test_a_scrub_does_not_begin_before_the_last_has_ended(monkeypatch: pytest.Mo
             turns.pop()()
 
 
+@pytest.mark.parametrize("wrong_reads", [3, 4])
+def test_a_sound_piece_outlasts_a_device_that_repeats_wrong_bytes(
+    monkeypatch: pytest.MonkeyPatch, wrong_reads: int
+) -> None:
+    node, wrong = Node(), [-1] * wrong_reads
+    node.store.add(cut(OUTPUT, DATA, 1, 100, {"ortho": 1}, expires_s=9000))
+    get = node.disk.get
+    monkeypatch.setattr(node.disk, "get", lambda *place: get(*place)[:: wrong.pop() if wrong else 1])
+    assert node.store.read_whole(OUTPUT) in (DATA, None)
+    assert not wrong
+    assert node.disk.holds_pieces()
+
+
+def test_a_damaged_piece_does_not_count_as_held_after_a_restart_and_goes_with_its_job() -> None:
+    node = maker()
+    assert node.disk.corrupt(random.Random(1))
+    node.store.scrub()
+    store = Node(disk := node.disk.after_crash()).store
+    assert len(store.everything()) == COUNT - 1 and store.unlisted_jobs() == [OUTPUT.job]
+    store.release_job(OUTPUT.job_id)
+    assert not disk.holds_pieces() and store.used_mb == 0
+
+
 def test_a_small_piece_outlasts_wrong_bytes_in_the_kernels_cache(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

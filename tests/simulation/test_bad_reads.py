@@ -303,7 +303,27 @@ def test_wrong_reads_in_orbit_delete_no_piece(
     monkeypatch.setattr(camera.disk, "get", misread)
     camera.core.store.scrub()
     assert stage.until("delivered")["attempts"]["cap"] == held.piece.output.attempt
-    assert not stage.all("released", why="corrupt")
+    assert not stage.all("released", why="corrupt") and not stage.all("set_aside")
+
+
+def test_a_capture_that_cannot_be_taken_again_outlasts_the_same_wrong_bytes_at_every_holder(
+    tmp_path: Path,
+) -> None:
+    stage = Stage(tmp_path, early_and_late_capture("02:00"))
+    attempt = stage.until("saved", step="cap")["attempt"]
+    stage.run(2 * HOUR_S)
+    holders = [stage.world.machines[name] for name in sorted(stage.holders("a", "cap"))]
+    rows = [(it.disk, key) for it in holders for key, _ in it.disk.labels(PIECES)]
+    for disk, key in rows:
+        flip(disk, PIECES, key)
+    for machine in holders:
+        machine.core.store.scrub()
+    stage.run(HOUR_S)
+    assert len(stage.all("set_aside")) >= 2
+    for disk, key in rows:
+        flip(disk, PIECES, key)
+    stage.run(6 * HOUR_S)
+    assert [event["attempts"]["cap"] for event in stage.all("delivered")] == [attempt]
 
 
 def test_a_piece_that_stays_unreadable_is_given_up_in_the_end(tmp_path: Path, failing: list) -> None:

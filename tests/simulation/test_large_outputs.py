@@ -108,4 +108,4 @@ def test_a_piece_that_has_gone_bad_at_a_station_is_given_up_before_it_crosses_a_
     monkeypatch.setattr(Backhaul, "carry", strike_and_carry)
     monkeypatch.setattr(Terrestrial, "tell", tell_only_good_bytes)
     stage.until("delivered")
-    assert [event["node"] for event in stage.all("released", why="corrupt")] == struck != []
+    assert [event["node"] for event in stage.all("set_aside")] == struck != []

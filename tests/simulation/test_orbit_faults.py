@@ -88,7 +88,7 @@ def test_a_corrupt_piece_is_never_used(tmp_path: Path) -> None:
     stage = Stage(tmp_path, job("a", ("cap", "capture"), size_mb=5000))
     stage.strike("corrupt", stage.until("captured")["node"])
     stage.keeps_every_promise()  # The check makes the product again, and compares the bytes.
-    assert stage.all("released", why="corrupt")
+    assert stage.all("set_aside") and stage.all("released", why="corrupt")
     assert stage.record("a").status == "delivered"
 
 

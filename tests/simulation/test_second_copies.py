@@ -368,7 +368,7 @@ def test_a_satellite_that_made_a_second_copy_forgets_the_job_once_its_own_is_gon
     stage.until("stored", step="cap", attempt=1, **{"from": holder})
     stage.run(5)
     stage.strike("corrupt", holder)
-    stage.until("released", node=holder, why="corrupt")
+    stage.until("set_aside", node=holder)
     stage.strike("blackout", holder, for_s=14 * HOUR_S)  # It never hears that the job has failed.
     stage.keeps_every_promise()
 

@@ -129,7 +129,7 @@ class Invariants:
 
     def _watch_store(self, machine: Machine) -> None:
         store = machine.core.store
-        held = [held for job in store.jobs for held in store.of_job(job)]
+        held = [*(held for job in store.jobs for held in store.of_job(job)), *store.aside()]
         rows = {key: pieces_in(label) for key, label in machine.disk.labels(PIECES)}
         written = Counter((key, h.piece.output, h.piece.index, h.in_pack) for key in rows for h in rows[key])
         indexed = Counter((h.key, h.piece.output, h.piece.index, h.in_pack) for h in held)

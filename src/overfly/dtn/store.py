@@ -4,10 +4,10 @@ The event log must never claim more than is true, so `stored` is logged after th
 delete. A delete needs no sync of its own, because a piece that comes back after a crash is simply freed again. But one
 follows within `SETTLE_S`, or an idle node would bring back its last pieces at any restart, and copy them to others.
 
-A piece is deleted if several reads give the same wrong bytes, but not for an error in reading them, which may pass.
-Wrong bytes that differ from read to read count as such an error. The piece is then read again and again. Once the
-errors have gone on for a long time it is *set aside*: it counts as lost, so that its job goes on without it, but its
-bytes stay until the job ends or another copy comes. If they can be read after all, it is back.
+No piece is deleted for what a read gives, since the fault may be the device's, and may pass. It is *set aside*: it
+counts as lost, so that its job goes on without it, but its bytes stay until the job ends or another copy comes. If they
+can be read after all, it is back. A piece is set aside at once if several reads give the same wrong bytes. After an
+error, or wrong bytes that differ from read to read, it is first tried for a long time.
 It is on the disk all that time, so it is logged as `set_aside` and as `read_again`, and as `released` only if it goes.
 
 A node keeps only what its maker has signed (`proofs.py`), so no step, product or report rests on a changed piece. A
@@ -44,7 +44,7 @@ from overfly.model.messaging.bundles import Piece, SourceRoute
 from overfly.model.messaging.real_sizes import WHOLE_BYTES
 from overfly.model.overruns import log_overrun
 from overfly.model.ports import PIECES, UNCLAIMED, Countdown, Host, call_next_turn
-from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, HUNG_WALL_S
 
 _SCRUB_BYTES = 8_000_000
 """How many bytes a scrub reads before it lets the node's other work run."""
@@ -53,7 +53,7 @@ UNREADABLE_S, UNREADABLE_WALL_S = 1800, 120
 SETTLE_S = 60
 """A deleted piece is gone for good after this long. All the deletes of that time share one sync."""
 _MORE_READS = 3
-"""How often a piece whose bytes were wrong is read again before it is deleted."""
+"""How often a piece whose bytes were wrong is read again before it is set aside."""
 _FORGED = "a piece is not as its maker signed it"
 _USUAL = Settings()
 
@@ -120,7 +120,7 @@ class Store(Index):
 
     def load(self) -> None:
         """Rebuild the index from the disk, and log each piece as `kept`."""
-        for held in self._rows.load():
+        for held in sorted(self._rows.load(), key=lambda held: held.is_corrupt):
             if held.piece.index in self.pieces(held.piece.output):
                 self._rows.delete([held])  # Salvaging the disk has brought back an earlier copy.
             else:
@@ -131,6 +131,8 @@ class Store(Index):
         self.rations.load()
         self._late.clear()
         self._log_runs(Kept, self._found)
+        for held in (held for held in self._found if held.is_corrupt):
+            self._set_aside(held)
 
     def found_mb(self) -> dict[str, float]:
         """Return, by job, how much of what was on the disk at the start is still there."""
@@ -260,9 +262,12 @@ class Store(Index):
         """Return whether `piece` was written too slowly, and is durable already if it comes again."""
         return self._late.has(piece)
 
-    def late_jobs(self) -> list[str]:
-        """Return the jobs of the pieces that the store `awaits`."""
-        return self._late.jobs()
+    def aside(self) -> list[Held]:
+        return list(self._aside.values())
+
+    def unlisted_jobs(self) -> list[str]:
+        """Return the jobs of the pieces that are on the disk and not held: those that are awaited or set aside."""
+        return [*self._late.jobs(), *(output.job for output, _ in self._aside)]
 
     def _admits(self, piece: Piece, sums: Sums, source: str, *, is_to_keep: bool) -> bool:
         if sums.crc32c != piece.crc32c:
@@ -334,7 +339,7 @@ class Store(Index):
         return Reader(self._disk)
 
     def read(self, held: Held, reader: Reader | None = None) -> bytes | None:
-        """Return the piece's bytes, or None if they cannot be read. If they are damaged, release it too.
+        """Return the piece's bytes, or None if they cannot be read. If they are wrong, set it aside.
 
         Pieces that are read in one pass share a `reader`.
         """
@@ -343,9 +348,16 @@ class Store(Index):
         except Unreadable:
             self._note_unreadable(held)
             return None
-        if data is None:
+        if data is None and self._disk.label(PIECES, held.key) is None:
             self._log_runs(_RELEASED_CORRUPT, [held])
-            self._give_up(held, self._delete)
+            self.remove([held])
+            self._report_loss(held)
+        elif data is None:
+            held.is_corrupt = True
+            self.relabel(held)
+            self._disk.sync()
+            self._set_aside(held)
+            self._report_loss(held)
         return data
 
     def read_unchecked(self, held: Held) -> bytes | None:
@@ -385,21 +397,24 @@ class Store(Index):
         else:
             self._unreadable.remove(held)
             if self.holds(held):
-                self._log_runs(SetAside, [held])
-                self._give_up(held, self._set_aside)
+                self._set_aside(held)
+                self._report_loss(held)
 
-    def _give_up(self, held: Held, dispose: Callable[[Held], None]) -> None:
-        self._unindex(held)
-        dispose(held)
+    def _report_loss(self, held: Held) -> None:
         self._host.log(Corrupt([self._host.name], [held.job]))
         self._on_corrupt(held)
 
     def _set_aside(self, held: Held) -> None:
+        self._log_runs(SetAside, [held])
+        self._unindex(held)
+        self._keep_aside(held, CALL_WALL_S)
+
+    def _keep_aside(self, held: Held, wait_wall_s: float) -> None:
         self._aside[held.piece.output, held.piece.index] = held
         host = self._host
-        host.at(host.now() + CALL_WALL_S * host.speed, lambda: self._read_aside(held))
+        host.at(host.now() + wait_wall_s * host.speed, lambda: self._read_aside(held, wait_wall_s))
 
-    def _read_aside(self, held: Held) -> None:
+    def _read_aside(self, held: Held, waited_wall_s: float) -> None:
         piece = held.piece
         if self._aside.get((piece.output, piece.index)) is not held:
             return
@@ -410,8 +425,12 @@ class Store(Index):
         try:
             data = self._checked(held, self.reader())
         except Unreadable:
-            return self._set_aside(held)
-        if data is None or not is_genuine(piece, self._host.maker_keys):
+            return self._keep_aside(held, CALL_WALL_S)
+        if (
+            data is None
+        ):  # Each such try empties the disk's cache, and most of these pieces are damaged for good.
+            return self._keep_aside(held, min(2 * waited_wall_s, HUNG_WALL_S))
+        if not is_genuine(piece, self._host.maker_keys):
             return self._release_aside(held)
         self.verify(piece.output)
         self.used_mb -= piece.size_mb
@@ -458,6 +477,12 @@ class Store(Index):
             for held in leaving:
                 self._unindex(held)
             self._delete(*leaving)
+
+    def remove_output(self, output: Output) -> None:
+        """As `remove`, for all of an output's pieces, also those that are set aside."""
+        self.remove(self.pieces(output).values())
+        for place in [place for place in self._aside if place[0] == output]:
+            self._delete(self._aside.pop(place))
 
     def put_product_by(self, job: JobId) -> None:
         """Release the pieces of a failed job's product, but keep their bytes in the bucket `UNCLAIMED`."""

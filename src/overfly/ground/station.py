@@ -355,11 +355,13 @@ class StationCore(Agent):
     def _report_holdings(self, job: str) -> None:
         """Send a report to the job's shard, on that shard's own stream if there is one, and else by the leader.
 
-        No report lists late pieces. One is sent for them even if it is empty, so that word of the job's end comes.
+        An empty one is sent for the pieces that no report lists, so that word of the job's end comes.
         """
         if (leader := self.membership.leader) is None:
             return
-        if not ((report := self._report_on(job)).arrivals or report.spares or job in self.store.late_jobs()):
+        if not (
+            (report := self._report_on(job)).arrivals or report.spares or job in self.store.unlisted_jobs()
+        ):
             return
         self._repeat_s[job] = self.host.now() + report.repeat_wall_s * self.host.speed
         if not self._tell_shard(job, msg.encode(report), job):
@@ -408,7 +410,7 @@ class StationCore(Agent):
             self._places, self._forwarded_s = places, now_s
         if self.fleet.ground is None:  # Limited lines carry pieces only in custody, which confirms each.
             self._lone.tick()
-        jobs = dict.fromkeys((*self.store.jobs, *self.store.late_jobs()))
+        jobs = dict.fromkeys((*self.store.jobs, *self.store.unlisted_jobs()))
         for job in self._repeat_s.keys() - jobs.keys():
             del self._repeat_s[job]  # The product store has taken over the product's pieces.
         self._notice_wait_for_leader()

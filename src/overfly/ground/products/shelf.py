@@ -64,7 +64,7 @@ class Shelf:
             labels = self._log_parts(Kept, key, delivery)
             if len(labels) < delivery.part_count or any(label.is_unchecked for label in labels.values()):
                 self._mark(key)
-        for key in list(self._store.jobs):
+        for key in (*self._store.jobs, *self._store.unlisted_jobs()):
             self.release_pieces(key)
 
     async def _log_kept_after(self, key: str) -> None:
@@ -190,7 +190,7 @@ class Shelf:
     def release_pieces(self, key: str) -> None:
         """Delete this station's loose pieces of job `key`'s product, if a good copy of it is already stored here."""
         if (entry := self.entry(key)) is not None and key not in self._doubted:
-            self._store.remove(list(self._store.pieces(output_of(key, entry)).values()))
+            self._store.remove_output(output_of(key, entry))
 
     def _label(self, key: str, delivery: Delivery, index: int) -> Label | None:
         return parts.label_of(self._host.disk, key, delivery, index)

@@ -13,7 +13,7 @@ from overfly.desk import progress
 from overfly.ground.records.schema import BACKED_UP, HEAD, Head
 from overfly.model import codec
 from overfly.model.calls.audit_log import Act, AnyEntry, records_of
-from overfly.model.calls.backup import TokenHash
+from overfly.model.calls.backup import Snapshot, TokenHash
 from overfly.model.calls.principal import Principal, Quota
 from overfly.model.errors import InputError
 from overfly.orders.order import Order
@@ -131,3 +131,15 @@ def test_of_two_eras_tokens_from_after_the_backup_the_replaced_one_is_not_kept(
         site(tmp_path / f"lost/{name}/site", also=records)
     restore_fleet(backup, SMALL, tmp_path / "data", ["bob"], find_leftovers(disks=[tmp_path / "lost"]))
     assert hashes_in({it.key: it.value for it in restored_records(tmp_path / "data").entries}) == (new,)
+
+
+def test_a_token_stays_revoked_though_the_backup_is_of_a_restore_that_had_kept_it(tmp_path: Path) -> None:
+    class Restored(Api):
+        def snapshot(self) -> Snapshot:
+            return replace(super().snapshot(), era=1)
+
+    backup = take_backup(Restored(), tmp_path / "backup")
+    trail = *backup.trail(), Act(2, "(first token)", "token_revoked", "ada").numbered(2)
+    site(tmp_path / "lost/site", also=initial_records([]) | records_of(trail))
+    with pytest.raises(InputError, match="no token of 'ada'"):
+        restore_fleet(backup, SMALL, tmp_path / "data", ["ada"], find_leftovers(disks=[tmp_path / "lost"]))

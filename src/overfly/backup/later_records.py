@@ -14,7 +14,7 @@ from overfly.model.calls.audit_log import TOPICS, AnyEntry, count_key
 from overfly.model.calls.backup import TokenHash
 from overfly.model.identity import Era
 from overfly.runtime.migrations.tokens import token_upgrade
-from overfly.security.tokens import hashes_in
+from overfly.security.tokens import hashes_in, initial_records
 
 _MOST_SITES = 5
 """A fleet is taken to have had so many control sites, unless a backup of its last era says otherwise."""
@@ -80,27 +80,30 @@ def later_records(backup: Backup, newest_first: Iterable[RecordsCopy]) -> LaterR
     """A copy counts only if it shows that it is later than the backup, as it does once it has noted that backup."""
     manifest = backup.manifest
     taken = manifest.era, manifest.mission_s
-    later = [copy for copy in newest_first if copy.records and (copy.era, copy.reached_s) >= taken]
-    by_era = {manifest.era: RecordsCopy(backup.folder, manifest.era, backup.entries(), is_whole=True)}
+    found = list(newest_first)
+    later = [copy for copy in found if copy.records and (copy.era, copy.reached_s) >= taken]
+    saved = backup.entries() | initial_records(backup.tokens())
+    by_era = {manifest.era: RecordsCopy(backup.folder, manifest.era, saved, is_whole=True)}
     by_era |= {copy.era: copy for copy in reversed(later)}
     witnesses = {copy.folder.name for copy in later if copy.is_whole and copy.era == max(by_era)}
     copies = [by_era[era] for era in sorted(by_era, reverse=True)]
     is_set_back = copies[0].era > manifest.era and copies[0].backed_up_s < manifest.mission_s
     sites = manifest.sites if manifest.sites and copies[0].era == manifest.era else _MOST_SITES
-    tokens = _latest_tokens(backup, copies) if later else backup.tokens()
+    older = {copy.era: copy for copy in reversed(found) if copy.records and copy.era < manifest.era}
+    tokens = _latest_tokens(backup, [*copies, *(older[era] for era in sorted(older, reverse=True))])
     return LaterRecords(copies, 2 * len(witnesses) > sites, is_set_back, tokens)
 
 
 def _latest_tokens(backup: Backup, copies: list[RecordsCopy]) -> list[TokenHash]:
     """A restore may have revived a token that an earlier era once had, and had since revoked or replaced.
 
-    An era has had the backup's tokens, and those whose making is in its audit trail.
+    An era has had those tokens whose making is in its audit trail, and the backup's unless it came before that.
     """
-    tokens, saved = copies[0].tokens(), {token.sha256 for token in backup.tokens()}
-    makings = copies[0].makings()
+    tokens, makings = copies[0].tokens(), copies[0].makings()
     for copy in (copy for copy in copies[1:] if copy.folder != backup.folder):
         earlier, acts = copy.tokens(), {replace(entry, number=0) for entry in copy.trail()}
-        had = saved | {sha256 for sha256, making in makings.items() if making in acts}
+        had = {sha256 for sha256, making in makings.items() if making in acts}
+        had.update(token.sha256 for token in backup.tokens() if copy.era >= backup.manifest.era)
         revoked, makings = had - {token.sha256 for token in earlier}, copy.makings() | makings
         names = {token.holder.name for token in tokens if token.sha256 in revoked}
         tokens = [it for it in tokens if it.sha256 not in revoked] + [

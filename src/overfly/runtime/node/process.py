@@ -69,7 +69,6 @@ from overfly.runtime.node.summoner import Summoner
 from overfly.runtime.node.terrestrial import FROM_SHARD, OFFER, SUMMONS, TO_STATION
 from overfly.runtime.overrun import OverrunWatch
 from overfly.runtime.release import release
-from overfly.runtime.spare_core import SpareCore
 from overfly.runtime.stats import NodeStats, Stat
 from overfly.runtime.supervision import raise_priority
 from overfly.satellite.core import SatelliteCore
@@ -91,16 +90,14 @@ _SATELLITE_SLACK_WALL_S = ROUND_WALL_S / 5
 class NodeProcess:
     """Builds the ports and the core of a satellite, station or control site, and runs them."""
 
-    def __init__(
-        self, deployment: Deployment, name: str, contacts: ContactPlan, spare_core: SpareCore | None = None
-    ) -> None:
+    def __init__(self, deployment: Deployment, name: str, contacts: ContactPlan) -> None:
         if name not in deployment.fleet.index:
             known = HostVersions(deployment).read()
             contacts.almanac.set(known.up_to(known.joined_in(name)).versions)
         self._fleet = contacts.almanac.living(deployment.fleet)
         self._deployment = deployment = replace(deployment, fleet=self._fleet)
         self._name = name
-        self._contacts, self._spare_core = contacts, spare_core or SpareCore()
+        self._contacts = contacts
         self._slack_wall_s = 0 if self._fleet.is_station(name) else _SATELLITE_SLACK_WALL_S
         self._stats = NodeStats(deployment.folders.stats, deployment.fleet)
 
@@ -244,7 +241,6 @@ class NodeProcess:
             self._open_api(host, core, metrics, relay),
             self._watch_backlog(core),
             free_ended_terms(lambda: core.terms_ended),
-            self._spare_core.use_while(lambda: core.claims_term),
             metrics.watch_lag(),
             keep_logbook(core, logbook),
             borrower.run(

@@ -107,3 +107,7 @@ They collapsed after the first faults, which the first run bore at a p95 of 78 m
 3. Make word of losses cheaper, or give a cluster more than two shards.
 4. Find out why nine searches in ten for a repair led to no plan.
 5. Play the old and the new code alternately, on machines with steady cores.
+
+## The same day with a bound
+
+The question: do the bound on jobs under way, cheaper shards and cheaper satellites bring the same day, with the same faults, to no failed job, 2% refused and a p95 under 180 minutes?

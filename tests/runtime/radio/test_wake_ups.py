@@ -3,6 +3,7 @@
 `journal/wake-ups.md` has the prices. Raise a budget only together with a measurement on real processes.
 """
 
+import asyncio
 import random
 from collections.abc import Callable
 from functools import partial
@@ -11,6 +12,7 @@ from unittest import mock
 from overfly.model.messaging.bundles import Bundle, CustodySignal, DataBundle
 from overfly.model.timeouts import TICK_WALL_S
 from overfly.runtime.radio.connection import Connection
+from overfly.runtime.radio.link import Link
 from tests.dtn.samples import A, B, control_bundle, data_bundle
 from tests.runtime.radio.bench import Bench, Listener, on_bench
 
@@ -63,3 +65,42 @@ async def test_an_idle_hour_stays_within_its_budget(bench: Bench) -> None:
 @on_bench(*HOUR)
 async def test_an_hour_with_a_job_stays_within_its_budget(bench: Bench) -> None:
     assert await wake_ups_of_a(bench, CONTROL_BUNDLES, PIECES) <= 585
+
+
+@on_bench((10, 100))
+async def test_a_handshake_on_loopback_takes_one_round_trip(bench: Bench) -> None:
+    with mock.patch.object(
+        Connection, "data_received", autospec=True, side_effect=Connection.data_received
+    ) as hear:
+        a, b = await bench.node(A), await bench.node(B)
+        await bench.run_to(20)
+    assert a.transcript == b.transcript == [(10, "up")]
+    assert [call.args[0].session.active for call in hear.call_args_list] == [False, True]
+
+
+@on_bench((10, 100), (110, 200), (260, 300))
+async def test_a_radio_calls_as_its_last_contact_ends_if_that_is_soon_enough(bench: Bench) -> None:
+    bench.clock.speed, called_s = 120, list[float]()
+    a, b = await bench.node(A), await bench.node(B)
+    with mock.patch.object(Link, "answer", autospec=True, side_effect=Link.answer) as answer:
+        for time_s in range(310):
+            await bench.run_to(time_s)
+            called_s += [time_s] * (answer.call_count - len(called_s))
+    assert called_s == [7, 102, 257]
+    assert a.transcript == b.transcript and [at_s for at_s, what in a.transcript if what == "up"] == [
+        10,
+        110,
+        260,
+    ]
+
+
+@on_bench((10, 100))
+async def test_a_peer_that_is_down_on_loopback_is_called_again_only_once_it_listens(bench: Bench) -> None:
+    loop = asyncio.get_running_loop()
+    with mock.patch.object(loop, "create_connection", wraps=loop.create_connection) as connect:
+        a = await bench.node(A)
+        await bench.run_to(62)
+        b = await bench.node(B)
+        await bench.run_to(70)
+    assert connect.call_count == 2
+    assert (a.transcript, b.transcript, b.failures) == ([(25, "broken"), (65, "up")], [(65, "up")], [])

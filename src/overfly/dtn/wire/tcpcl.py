@@ -12,7 +12,8 @@
 - With `tls`, SECURING comes between HEADERS and GREETING. The caller then runs TLS, beginning with what
   `take_unread` gives, and calls `secured`. A peer that does not offer TLS is turned away.
 - Without `tls`, each SESS_INIT may carry a proof of its sender's identity. The session passes proofs to the caller,
-  and does not verify them.
+  and does not verify them. Only Overfly's nodes take proofs, so there is nothing to negotiate, and the active end sends
+  such a SESS_INIT along with its contact header. That saves each end a wake-up.
 """
 
 import io
@@ -154,8 +155,10 @@ class Session:
         self._greet()
 
     def prove(self, proof: bytes) -> None:
-        """Attach a proof of identity to this end's SESS_INIT. Call this before that message is sent."""
+        """Attach a proof of identity to this end's SESS_INIT. Call this before anything is sent at the active end."""
         self._ours.proof = proof
+        if self.active:
+            self._outbox.append(self._ours.pack())
 
     def admit(self) -> None:
         assert self.state is State.ASKED
@@ -223,7 +226,7 @@ class Session:
 
     def _greet(self) -> None:
         self.state = State.GREETING
-        if self.active:
+        if self.active and not self._ours.proof:
             self._outbox.append(self._ours.pack())
 
     def _on_message(self, message: messages.Message) -> Event | None:

@@ -1,17 +1,18 @@
 """A TCPCL session (RFC 9174) on a socket. It knows nothing of contacts: its owner says when bytes may be sent.
 
 The owner sees the peer's SESS_INIT only if the peer has proved the name in it: by its certificate in TLS, or on
-loopback by an HMAC in the SESS_INIT itself.
+loopback by a MAC in the SESS_INIT itself.
 
 Nothing waits for an acknowledgement but a timeout, so on loopback a few of them do not wake the process. They stay in
 the socket until a bundle follows, or until the owner needs to know and calls `catch_up`.
 """
 
 import asyncio
+import errno
 import os
 import socket
 import struct
-from contextlib import suppress
+from contextlib import closing, suppress
 from typing import Protocol, cast
 
 from overfly.dtn.wire.bundles import node_id
@@ -27,6 +28,17 @@ _WAKING_BYTES = 55
 """So many unread bytes wake the process. That is more than three acknowledgements have, and less than any bundle."""
 UNKNOWN_CALLER = "?"
 """It stands for the address of a peer that reset the connection before that could be read."""
+
+
+def refuses_at_once(address: tuple[str, int]) -> bool:
+    """Return whether nothing listens at an address on loopback. That costs a fraction of a call that is refused."""
+    with (
+        suppress(OSError),
+        closing(socket.SocketType(type=socket.SOCK_STREAM | socket.SOCK_NONBLOCK)) as probe,
+    ):
+        error = probe.connect_ex(address)
+        return errno.ECONNREFUSED in (error, probe.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR))
+    return False
 
 
 class Owner(Protocol):
@@ -51,7 +63,8 @@ class Connection(asyncio.Protocol):
         self._tls: Tls | None = None
         self.session = Session(node_id(name), transfer_mru, active=bool(to), tls=isinstance(trust, Identity))
         self._call = trust.call(node_id(to)) if to and isinstance(trust, Proofs) else b""
-        self.session.prove(self._call)
+        if self._call:
+            self.session.prove(self._call)
         self.owner = owner
         self.full = False
         self.sent_bytes = 0
@@ -75,7 +88,7 @@ class Connection(asyncio.Protocol):
         ):
             return
         try:
-            data = os.read(self._socket.fileno(), _WAKING_BYTES - 1)
+            data = os.read(self._descriptor, _WAKING_BYTES - 1)
         except BlockingIOError:
             return
         except OSError:
@@ -107,12 +120,12 @@ class Connection(asyncio.Protocol):
         transport, self._transport, self._over = self._transport, None, True
         if transport is not None and not transport.is_closing():
             with suppress(OSError):
-                self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+                self._set_option(socket.SO_LINGER, _RESET_ON_CLOSE)
             transport.abort()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self._socket: socket.socket = transport.get_extra_info("socket")
+        self._descriptor: int = transport.get_extra_info("socket").fileno()
         self.caller = (transport.get_extra_info("peername") or (UNKNOWN_CALLER,))[0]
         if self._over:
             self.cut()
@@ -128,7 +141,15 @@ class Connection(asyncio.Protocol):
     def _wake_for(self, unread_bytes: int) -> None:
         if unread_bytes != self._waking_bytes and self._transport and not self._transport.is_closing():
             self._waking_bytes = unread_bytes
-            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, unread_bytes)
+            self._set_option(socket.SO_RCVLOWAT, unread_bytes)
+
+    def _set_option(self, option: int, value: int | bytes) -> None:
+        """The transport's own socket would do the same through a `socket.socket`, which is written in Python."""
+        borrowed = socket.SocketType(socket.AF_INET, socket.SOCK_STREAM, 0, self._descriptor)
+        try:
+            borrowed.setsockopt(socket.SOL_SOCKET, option, value)
+        finally:
+            borrowed.detach()
 
     def _read(self, data: bytes) -> None:
         while not self._over:

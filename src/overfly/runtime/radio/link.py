@@ -6,7 +6,7 @@
 - Only a link that is UP carries bundles. The window and the link faults are checked before every write and delivery.
 - A link that is slow to come up is reported broken, but keeps WAITING. One that was UP never comes back.
 - A host that runs late waits longer for its peer, unless the call is refused. That ends with the contact.
-  Any host waits longer for the acknowledgements of a peer whose handshake was slow.
+  Any host waits longer for the acknowledgements of a peer whose call or handshake was slow.
 - The core hears of a CUT on a later turn of the event loop, because the cut may happen inside `transmit`.
 - In a pass the satellite calls. If it has had no word of the pass it only listens, and the station hails it.
 - The pacer, which limits sending to the link's rate, is told of any pause of the node before it is next used. Otherwise
@@ -18,7 +18,7 @@ import math
 from collections import deque
 from collections.abc import Callable
 from enum import Enum, auto
-from functools import cached_property, partial
+from functools import cached_property
 
 from msgspec.structs import replace
 
@@ -38,7 +38,7 @@ from overfly.model.messaging.bundles import Bundle, ControlBundle, CustodySignal
 from overfly.model.messaging.messages import SKEW_S
 from overfly.model.messaging.real_sizes import WAITING_BYTES, bundle_bytes
 from overfly.runtime.radio.backlog import BacklogWatch
-from overfly.runtime.radio.connection import UNKNOWN_CALLER, Connection
+from overfly.runtime.radio.connection import UNKNOWN_CALLER, Connection, refuses_at_once
 from overfly.runtime.radio.context import RadioContext, tell
 
 _NOT_SENT = -1
@@ -102,7 +102,9 @@ class Link:
         self._reassembly = Reassembly(bundle_bytes(radio.fleet.settings))
         self._silent_since_s = contact.start_s
         self._control_bytes = 0
-        self._called_s, self._patience_s = contact.start_s, 0.0
+        self._called_s = max(contact.start_s, radio.clock.now())
+        """When this end last called its peer. If it has not, it has waited for a call since then."""
+        self._patience_s = 0.0
 
     @property
     def control_bytes(self) -> int:
@@ -118,10 +120,18 @@ class Link:
 
     @property
     def dials_from_s(self) -> float:
-        """When this end first calls its peer, if it ever does."""
+        """From when this end may call its peer, if it ever does."""
+        return self._call_s(self._timeouts.most_ahead_s)
+
+    @property
+    def dials_by_s(self) -> float:
+        """By when it first does."""
+        return self._call_s(self._timeouts.dial_ahead_s)
+
+    def _call_s(self, ahead_s: float) -> float:
         if self.role is Role.HAILS:
             return self.contact.start_s + self._timeouts.hail_after_s
-        return self.contact.start_s - self._timeouts.dial_ahead_s if self.role is Role.CALLS else math.inf
+        return self.contact.start_s - ahead_s if self.role is Role.CALLS else math.inf
 
     @property
     def _as_told(self) -> Contact:
@@ -143,20 +153,21 @@ class Link:
         wanted = self.phase is Phase.WAITING and self._connection is None
         # The peer could mistake a connection at the very end of this contact for one at the start of the next.
         timely = (
-            self.dials_from_s <= self._clock.now() < self.contact.end_s - self._timeouts.dial_ahead_s - SKEW_S
+            self.dials_from_s <= self._clock.now() < self.contact.end_s - self._timeouts.most_ahead_s - SKEW_S
         )
         if self._address and wanted and timely and self.may_write():
+            if self._is_refused and self._radio.proofs and refuses_at_once(self._address):
+                return
             self._connection = self._radio.connection(self, to=self.contact.peer)
             self._called_s = self._clock.now()
             self._dialling = start_duty(self._connect(self._connection, *self._address))
 
     def expects_call(self) -> bool:
-        begun = self._clock.now() >= self.contact.start_s - self._timeouts.dial_ahead_s - SKEW_S
+        begun = self._clock.now() >= self.contact.start_s - self._timeouts.most_ahead_s - SKEW_S
         return begun and self.role is not Role.CALLS and self.phase is Phase.WAITING and self.may_write()
 
-    def answer(self, connection: Connection, called_s: float) -> None:
+    def answer(self, connection: Connection) -> None:
         self._drop_connection()
-        self._called_s = called_s
         self._connection, connection.owner = connection, self
         connection.session.admit()
         connection.flush()
@@ -367,7 +378,7 @@ class Link:
             else:
                 self._due_control.append(bundle)
         if (rate_share := self._pacer.timed(crossed)) is not None:
-            self._clock.at(now_s, partial(tell, self._radio.core.timed, self.contact, rate_share))
+            tell(self._radio.core.timed, self.contact, rate_share)
         if self._has_due:
             self._catch_up()  # The peer's silence is counted from the first bundle that it has not acknowledged.
         while self._has_due and self.phase is Phase.UP and not connection.full and self.may_write():

@@ -1,14 +1,15 @@
 """Authenticates the two ends of a contact to each other without TLS, when the whole fleet is on loopback.
 
 A TLS handshake for each contact would cost a large fleet two CPU cores at a high clock speed (`journal/security.md`).
-On loopback no outsider can read or change a connection, so it is enough that each end's SESS_INIT carries an HMAC under
-a key that only the fleet's processes have.
+On loopback no outsider can read or change a connection, so it is enough that each end's SESS_INIT carries a MAC under
+a key that only the fleet's processes have. That is keyed BLAKE2 (RFC 7693), whose code the disk keeps in the caches.
 
 An outsider can still listen on the port of a node that is down, and collect the proofs of those who call it. To stop
 a replay, a proof has the time of its call on the machine's monotonic clock, and a radio accepts none from before it
-began to listen. The answer is an HMAC of the call's proof, so it is of no use for another call.
+began to listen. The answer is a MAC of the call's proof, so it is of no use for another call.
 """
 
+import hashlib
 import hmac
 import struct
 import time
@@ -20,7 +21,7 @@ _TAG_BYTES = 16
 
 
 class Proofs:
-    """Makes and checks the HMAC proofs with which a node and its peers authenticate each other in a contact.
+    """Makes and checks the proofs with which a node and its peers authenticate each other in a contact.
 
     Create it once the radio is listening, since it rejects proofs made before then. Nodes are named by their DTN node
     IDs.
@@ -32,7 +33,7 @@ class Proofs:
         self._last_call_ns: dict[str, int] = {}
 
     def call(self, peer: str) -> bytes:
-        """Return the proof, a timestamp and its HMAC, that this node sends when it connects to `peer`."""
+        """Return the proof, a timestamp and its MAC, that this node sends when it connects to `peer`."""
         stamp = _STAMP.pack(time.monotonic_ns())
         return stamp + self._tag("call", self._node_id, peer, stamp)
 
@@ -56,6 +57,5 @@ class Proofs:
             raise Untrusted(f"SESS_INIT: {peer[:80]!r} answers without a valid proof")
 
     def _tag(self, role: str, sender: str, receiver: str, content: bytes) -> bytes:
-        return hmac.digest(self._key, f"{role} {sender} {receiver} ".encode() + content, "sha256")[
-            :_TAG_BYTES
-        ]
+        message = f"{role} {sender} {receiver} ".encode() + content
+        return hashlib.blake2b(message, key=self._key, digest_size=_TAG_BYTES).digest()

@@ -123,6 +123,7 @@ class Radio:
         self._read_to_s = self._started_s = clock.now()
         self._server = await asyncio.get_running_loop().create_server(self._accept, sock=listener)
         self._meter = self._meter_path.open("a", buffering=1, newline="")
+        self._write_row = csv.writer(self._meter, lineterminator="\n").writerow
         self._read_plan(under_way=True)
         for contact in self._pointed_early:
             self.point(contact)
@@ -144,9 +145,15 @@ class Radio:
         if contact.is_booked:
             self._cancel_if_out_of_sight(link)
         if link.dials_from_s < math.inf:
-            clock.at(link.dials_from_s, link.dial)
+            clock.at(self._dial_time_s(link), link.dial)
         clock.at(contact.start_s, partial(self._open, link))
         clock.at(contact.end_s + SKEW_S, partial(self._end, link))
+
+    def _dial_time_s(self, link: Link) -> float:
+        """Return when to call: as another contact ends, if one does in good time. The peer is then likely awake too."""
+        soonest_s, latest_s = link.dials_from_s, link.dials_by_s
+        ends_s = (other.contact.end_s + SKEW_S for other in self._links)
+        return max((end_s for end_s in ends_s if soonest_s <= end_s <= latest_s), default=latest_s)
 
     def cancel(self, contact: Contact) -> None:
         """Keep a standing crosslink from coming up."""
@@ -319,9 +326,7 @@ class Radio:
 
     def _write_meter(self, link: Link) -> None:
         a, b = self._ends(link.contact)
-        csv.writer(self._meter, lineterminator="\n").writerow(
-            (a, b, link.contact.start_s, link.control_bytes)
-        )
+        self._write_row((a, b, link.contact.start_s, link.control_bytes))
 
     # Until a caller has said who it is, the radio itself owns the connection.
 
@@ -339,7 +344,7 @@ class Radio:
 
     def on_event(self, connection: Connection, event: Greeted | Received | Acknowledged) -> None:
         assert isinstance(event, Greeted)
-        called_s = self._callers.pop(connection)
+        del self._callers[connection]
         peer = unquote(event.node_id.removeprefix("dtn://").removesuffix("/"))
         is_new_station = peer not in self._fleet.index and self._world().is_station(peer)
         fleet = self._world() if is_new_station else self._fleet
@@ -352,7 +357,7 @@ class Radio:
         elif self._link_faults.is_cut(self._name, peer):
             connection.cut()
         elif links := [link for link in self._links if link.contact.peer == peer and link.expects_call()]:
-            links[-1].answer(connection, called_s)
+            links[-1].answer(connection)
         else:
             connection.hang_up(Reason.BUSY)
 

@@ -13,7 +13,7 @@ Ground control's key follows from the fleet's first token. So a piece stays vali
 import hashlib
 import hmac
 from collections.abc import Iterable, Sequence
-from functools import cached_property, lru_cache
+from functools import lru_cache
 from typing import NamedTuple
 
 import google_crc32c
@@ -76,7 +76,7 @@ class Maker:
 
     def __init__(self, keys: MakerKeys, outputs: Sequence[Output], warrant: bytes) -> None:
         """`warrant` is for just these `outputs`, in this order."""
-        self._seed, self._outputs, self._warrant = keys.seed, outputs, warrant
+        self._seed, self._outputs, self._warrant = keys.seed, tuple(outputs), warrant
 
     def cut(self, label: Piece, data: bytes) -> list[tuple[Piece, bytes]]:
         """Split an output into as many equal pieces as `label` says, and return each one's label with its bytes."""
@@ -95,7 +95,7 @@ class Maker:
         both = list(zip(pieces, digests, strict=True))
         root, paths = _tree([_piece_leaf(piece, digest) for piece, digest in both])
         signed = _private_key(self._seed).sign(_label_hash(pieces[0]) + root), _public_key(self._seed)
-        warranted = self._warrant, self._warrant_paths[pieces[0].output]
+        warranted = self._warrant, _warrant_paths(self._outputs)[pieces[0].output]
         return [
             replace(piece, proof=Proof(digest, path, *signed, *warranted))
             for (piece, digest), path in zip(both, paths, strict=True)
@@ -105,13 +105,15 @@ class Maker:
         """Return the preview of one of the outputs, with its proof."""
         digest = _preview_hash(preview)
         signed = _private_key(self._seed).sign(digest), _public_key(self._seed)
-        warranted = self._warrant, self._warrant_paths[preview.output]
+        warranted = self._warrant, _warrant_paths(self._outputs)[preview.output]
         return replace(preview, proof=Proof(digest, b"", *signed, *warranted))
 
-    @cached_property
-    def _warrant_paths(self) -> dict[Output, bytes]:
-        _, paths = _tree([_output_leaf(output) for output in self._outputs])
-        return dict(zip(self._outputs, paths, strict=True))
+
+@lru_cache(maxsize=16)
+def _warrant_paths(outputs: tuple[Output, ...]) -> dict[Output, bytes]:
+    """Return the path of each of a command's outputs. Each has a `Maker` of its own."""
+    _, paths = _tree([_output_leaf(output) for output in outputs])
+    return dict(zip(outputs, paths, strict=True))
 
 
 def seal_of(sealing_key: bytes, job: str) -> bytes:

@@ -165,7 +165,10 @@ def to_builtins(value: object) -> object:
 
 def from_builtins(raw: object, kind: type[T]) -> T:
     """Return the value that `to_builtins` was given."""
-    value: T = _read(_convert(raw, _Stamped).body, kind, _convert)
+    try:
+        value: T = _convert(raw, _stamped_struct(cast(type, kind))).body
+    except ValidationError:
+        value = _read(_convert(raw, _Stamped).body, kind, _convert)
     return value
 
 
@@ -201,6 +204,11 @@ class _Stamped(Struct, array_like=True, forbid_unknown_fields=True, gc=False):
     format: _Format
     era: Era | None
     body: Any
+
+
+@cache
+def _stamped_struct(kind: type) -> type[Struct]:
+    return msgspec.defstruct(_Stamped.__name__, [("body", kind)], bases=(_Stamped,))
 
 
 @cache

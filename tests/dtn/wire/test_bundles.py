@@ -194,3 +194,10 @@ def test_fuzzed_fields_under_good_crcs_raise_only_wire_errors(
 def test_noise_raises_only_wire_errors(noise: bytes) -> None:
     with pytest.raises(WireError):
         decode(b"\x9f" + noise)
+
+
+def test_a_tag_is_refused_unread() -> None:
+    blocks = cbor2.loads(encode(data_bundle(data=b"x")))
+    blocks[1][4] = cbor2.dumps(cbor2.CBORTag(35, "(a+)+"))
+    with pytest.raises(WireError, match="tag 35 is not allowed"):
+        decode(forge(blocks))

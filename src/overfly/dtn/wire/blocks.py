@@ -5,7 +5,6 @@ A block may have a CRC32C, a CRC16 or none. CBOR tags are refused. `layout.py` h
 
 import binascii
 import io
-from collections.abc import Iterator, Mapping
 from typing import Annotated, Any, Final, Literal, NoReturn, TypeVar
 
 import cbor2
@@ -182,20 +181,14 @@ def _crc16(data: bytes) -> bytes:
     return crc.to_bytes(2, "little").translate(_MIRRORED)
 
 
-class _NoTags(Mapping[int, Any]):
+class _NoTags(dict[int, Any]):
     """A table of CBOR tag decoders that rejects every tag.
 
     By default cbor2 decodes tags, and would for instance compile a regular expression sent by a peer.
     """
 
-    def __getitem__(self, tag: int) -> NoReturn:
+    def __missing__(self, tag: int) -> NoReturn:
         raise cbor2.CBORDecodeError(f"tag {tag} is not allowed")
-
-    def __iter__(self) -> Iterator[int]:
-        return iter(())
-
-    def __len__(self) -> int:
-        return 0
 
 
 _NO_TAGS = _NoTags()

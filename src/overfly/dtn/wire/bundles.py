@@ -68,6 +68,7 @@ class _Label(Extensible, array_like=True):
 DECODED_TYPES = (Primary, Block, _Label, ControlBundle, custody.CustodyRequest, custody.SignalRecord)
 
 
+@lru_cache(maxsize=1024)
 def node_id(node: str) -> str:
     return f"dtn://{quote(node, safe='')}/"
 

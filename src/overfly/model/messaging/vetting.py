@@ -8,7 +8,6 @@ These checks know nothing of jobs. `ground/jobs/credence.py` holds a report agai
 
 import math
 from collections.abc import Iterable
-from itertools import chain
 from operator import attrgetter
 
 from msgspec.structs import astuple
@@ -35,7 +34,7 @@ _OTHER_BYTES = 1000
 """The most that the rest of a label takes, with any fields that this release does not know."""
 _PROOF_BYTES = 2000
 """This is enough for a piece among `LARGEST_COUNT`, of an output among `MAX_STEPS`."""
-_PEER_OF, _TIMES_OF = attrgetter("to"), attrgetter("opens_s", "start_s", "end_s", "booked_until_s")
+_PEER_OF = attrgetter("to")
 
 
 class Implausible(Exception):
@@ -86,7 +85,9 @@ def check_holding(holding: Holding) -> None:
 
 def check_route(route: Route, avoid: tuple[str, ...]) -> None:
     require(max(len(route), len(avoid)) <= MAX_HOPS, "the route is too long")
-    check_times(*chain.from_iterable(map(_TIMES_OF, route)))
+    for hop in route:
+        if not abs(hop.opens_s) + abs(hop.start_s) + abs(hop.end_s) + abs(hop.booked_until_s) <= LONGEST_S:
+            check_times(hop.opens_s, hop.start_s, hop.end_s, hop.booked_until_s)
 
 
 def check_source_route(fleet: Fleet, source_route: SourceRoute) -> None:

@@ -52,7 +52,12 @@ class TooCloudy:
     may_settle: bool
 
 
-Failure = StepFailed | Overdue | OutOfReruns | NoRepair | NoRepairInTime | TooCloudy
+@dataclass(frozen=True)
+class WindowMissed:
+    capture: str
+
+
+Failure = StepFailed | WindowMissed | Overdue | OutOfReruns | NoRepair | NoRepairInTime | TooCloudy
 
 
 @dataclass(frozen=True)
@@ -104,6 +109,8 @@ def _what_failed(failure: Failure) -> str:
     match failure:
         case StepFailed(error):
             return f"step {error.output.step}: {error.why}"
+        case WindowMissed(capture):
+            return f"the window of '{capture}' has closed, and it was not captured; order it again under a new key"
         case Overdue(grace_s):
             return f"still not delivered {grace_s / 3600:.0f} hours after its deadline"
         case OutOfReruns(reruns):

@@ -87,8 +87,8 @@ class JobTelemetry:
     """The nodes that carried the unanswered commands of the revisions before this leader's first, by satellite."""
     rebooked_in: dict[Output, int] = field(default_factory=dict)
     """The revision that gave each attempt its present slot, if that was not the first plan."""
-    lagged_s: float = -math.inf
-    """When a node that reported on the job last said that it lags."""
+    lagged_s: dict[str, float] = field(default_factory=dict)
+    """When each node that has reported on the job last said that it lags."""
     sources: dict[str, Source] = field(default_factory=dict)
     """The sequencer's latest word of the job that each `product` step stands for."""
     need: Need = NO_NEED
@@ -113,7 +113,7 @@ class JobTelemetry:
         held = self.holders.has_what(telemetry.node)
         self.holders.add(telemetry, report.held)
         if telemetry.lags:
-            self.lagged_s = max(self.lagged_s, telemetry.at_s)
+            self.lagged_s[telemetry.node] = telemetry.at_s
         behind = {run.output: run.end_s for run in report.behind}
         self.satellites[telemetry.node] = latest = SatelliteReport(
             telemetry.at_s,
@@ -153,9 +153,13 @@ class JobTelemetry:
         is_late = source is not None and source.is_late_for(task.node, task.start_s, now_s)
         return is_late and task.output not in self.made
 
-    def is_slowed_by_hosts(self, now_s: float) -> bool:
-        """Return whether the job's nodes lag. That may cost it time, but none of its tries."""
-        return now_s < self.lagged_s + LAG_LASTS_S
+    def is_slowed_by_hosts(self, now_s: float, plan: Plan) -> bool:
+        """Return whether the job's nodes lag. That may cost it time, but none of its tries.
+
+        One node may lie, so its word alone counts only while the job's `plan` relies on it.
+        """
+        lagging = [node for node, at_s in self.lagged_s.items() if now_s < at_s + LAG_LASTS_S]
+        return len(lagging) > 1 or any(node in plan.nodes() for node in lagging)
 
     def ends_after_cuts_s(self) -> dict[Output, float]:
         """Return when each attempt ended that has completed a step which was once cut short."""

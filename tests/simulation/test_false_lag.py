@@ -2,15 +2,16 @@
 
 from pathlib import Path
 
+import pytest
+
 from overfly.model.messaging.messages import Report, Telemetry
-from tests.known_issues.marks import known_issue_with_control, promised
 from tests.simulation.stage import Stage, chain
 from tests.swarm.trial import Event
 
 MAX_RERUNS = 2
 
 
-@known_issue_with_control("one satellite's word that it lags keeps all reruns of a job from counting")
+@pytest.mark.parametrize("is_triggered", [True, False])
 def test_a_lie_about_lag_does_not_lift_the_limit_on_reruns(tmp_path: Path, is_triggered: bool) -> None:
     """Every capture is lost with its satellite, so no plan succeeds. No host is slow."""
     stage = Stage(tmp_path, chain(deadline_s=1800), shape="dense", policy=f"repair.max_reruns = {MAX_RERUNS}")
@@ -30,5 +31,4 @@ def test_a_lie_about_lag_does_not_lift_the_limit_on_reruns(tmp_path: Path, is_tr
             )
         stage.run(600)
     assert stage.record("a").status == "failed" and not stage.all("failure", kind="overrun")
-    with promised():
-        assert len(stage.all("captured")) <= 2 * (1 + MAX_RERUNS)
+    assert len(stage.all("captured")) <= 2 * (1 + MAX_RERUNS)

@@ -43,6 +43,19 @@ To run the plug-in with several stand-ins needs no key, and costs time only on s
 
 The first version did not mark the sample of `overfly op try`. Trying the four examples on a real scene of three bands showed that.
 
+## Near infrared for each pixel
+
+At first only a shot said that it lacked the band. So a tile of mixed scenes lost what had been measured, and the second of two steps did not know where the first had blended green in.
+
+| option | result |
+|---|---|
+| ask the scenes again when the product is written | Not built. By then green has been blended into its neighbours. |
+| a mask after the pixels of each output | Not built. It adds a bit to each pixel, and a large capture would have to read its scenes a second time after its last row. |
+| 0 in the fourth band, as in a product, and a header that says so | Chosen. It adds nothing to the pixels, and a large capture writes it strip by strip. Green is put back when the output is read. |
+
+Each built-in step resamples the marks as it does the pixels, so it does that work twice, though only on mixed scenes. The shot's word remains for a plug-in, since nothing says where that moves a pixel.
+The first marks were 0 for a measured pixel. GDAL's mean turns a 0 into 1, since 0 is its no-data value, so `change` lost all of its pixels. They are now 1 and 255.
+
 ## What it cost the main job
 
 600 seeded Kestrel jobs of one to six tiles gave the same bytes as release 0.4.0. Their imaging took 2.99, 2.53, 2.54 and 2.53 s of CPU with that release,

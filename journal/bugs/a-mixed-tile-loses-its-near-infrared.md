@@ -8,7 +8,7 @@
 
 **Cause.** A shot says once, for all of its pixels, that it lacks the band. A large capture must say so before any of its pixels is rendered.
 
-**Still open.** No fix was built. To ask the scenes again when the product is written would be unsound: by then green has been blended into its neighbours, and a product that is read back has green throughout its tile.
-A mask for each pixel would have to go through every step.
+**Fix.** A raster in which only some pixels lack the band states which, from the camera on, and each built-in step resamples that statement with the pixels. A large capture asks the scenes for each part as it is drawn.
+See [stated pixels](../stated-pixels.md#near-infrared-for-each-pixel).
 
-**Test.** `tests/known_issues/test_mixed_tile.py`.
+**Test.** `tests/imaging/test_mixed_scenes.py`: `test_a_tile_keeps_the_near_infrared_that_was_measured`, `test_a_hidden_scene_costs_a_large_capture_nothing` and `test_each_pixel_says_whether_it_has_near_infrared`.

@@ -497,10 +497,8 @@ def test_a_capture_shows_the_earlier_scene_where_the_later_one_is_transparent(tm
         meanings = [ColorInterp.gray, *[ColorInterp.undefined] * (colours - 1), ColorInterp.alpha]
         write_scene(later, (*FELLED[:colours], 65535), (*CLOUD[:colours], 0), colorinterp=meanings)
     north, south = sampled(picture(fleet_of(tmp_path)), NORTH, SOUTH)
-    shown = (
-        FELLED[:3] + FOREST[:3] + (FOREST[3] if colours == 4 else 0,)
-    )  # A tile has near infrared only throughout.
-    assert north[:3] + south == pytest.approx(np.divide(shown, 10_000), abs=0.002)
+    shown = (*FELLED[:3], FELLED[3] if colours == 4 else 0, *FOREST)
+    assert north + south == pytest.approx(np.divide(shown, 10_000), abs=0.002)
 
 
 @pytest.mark.parametrize("nodata", [None, 7])

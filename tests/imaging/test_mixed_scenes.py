@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from overfly.client.vrt import vrt_of
 from overfly.imaging import registry
+from overfly.imaging.change_bands import LEAST_MARKED, UNCHANGED
 from overfly.imaging.grid import Grid
 from overfly.imaging.imager import Imager
 from overfly.imaging.product import describe
@@ -20,8 +21,8 @@ from overfly.model.errors import OverflyError
 from overfly.model.fleets.fleet import Fleet
 from overfly.orders.stac import _grid_properties, _image_asset
 from tests.imaging.ordering import BAY, product_of, values_of
-from tests.imaging.test_change import PLACE, SIDE, all_over, fleet_with
-from tests.imaging.test_imagery import FOREST
+from tests.imaging.test_change import PLACE, SIDE, all_over, coloured, fleet_with, patches
+from tests.imaging.test_imagery import FELLED, FOREST
 from tests.imaging.test_stated_pixels import CLEAR, joined
 
 LONS, LATS = centres(Grid(SIDE, SIDE, PLACE.c, PLACE.f, PLACE.a, PLACE.e), 10)
@@ -44,6 +45,98 @@ def test_a_scene_around_the_ordered_ground_costs_it_nothing(tmp_path: Path, off_
     masked = maker.compute("cloud_mask", [made], 1800, product=False)
     values = values_of(maker.compute("orthorectify", [masked], 900, product=True))
     assert values.count() == values.size and (values[3] == MEASURED).all()
+
+
+@pytest.mark.parametrize("off_nadir_deg", [0, 25, 45])
+@pytest.mark.parametrize("margin_deg", [0.005, 0.02])
+@pytest.mark.parametrize("base", ["on_2025_05_01", "on_2026_07_01"])
+def test_a_scene_around_the_ordered_ground_does_not_fail_its_change(
+    tmp_path: Path, off_nadir_deg: float, margin_deg: float, base: str
+) -> None:
+    farm = (abs(LONS - 10.075) < 0.075 + margin_deg) & (abs(LATS - 1.05) < 0.05 + margin_deg)
+    forest, felled = all_over(FOREST), coloured((LONS > 10.075) & farm, FELLED)
+    around = {base: forest[:3] * ~farm}
+    scenes = around | {"on_2026_06_01": forest * farm, "on_2026_12_01": felled * farm}
+    outline = (((10, 1), (10.15, 1), (10.15, 1.1), (10, 1.1)),)
+    shot = Shot("a-000", 1.05, 10.075, 0, off_nadir_deg, 50, outline)
+    assert_east_was_felled(change_of(fleet_with(tmp_path, keys=CLEAR, **scenes), shot))
+
+
+def test_a_change_needs_near_infrared_just_within_its_outline(tmp_path: Path) -> None:
+    farm, forest = (LONS - 10) / 0.15 + (LATS - 1) / 0.1 < 1.05, all_over(FOREST)
+    scenes = {
+        "on_2026_06_01": forest * farm,
+        "on_2026_12_01": coloured((LONS > 10.075) & farm, FELLED) * farm,
+    }
+    fleet = fleet_with(tmp_path, keys=CLEAR, on_2025_05_01=forest[:3], **scenes)
+    shot = Shot("a-000", 1.05, 10.075, 0, 25, 50, (((10, 1), (10.15, 1), (10, 1.1)),))
+    assert_east_was_felled(change_of(fleet, shot))
+    with pytest.raises(OverflyError, match=r"2025-05-01\.tif has no near infrared"):
+        change_of(fleet, replace(shot, outline=(((10, 1), (10.15, 1), (10.03, 1.1)),)))
+
+
+def change_of(fleet: Fleet, shot: Shot) -> np.ma.MaskedArray:
+    maker = Imager(fleet)
+    made = maker.capture(shot, 3000, product=False)
+    for op, size_mb in (("cloud_mask", 1800), ("orthorectify", 900), ("change", 450)):
+        made = maker.compute(op, [made], size_mb, product=op == "change")
+    return values_of(made)
+
+
+def assert_east_was_felled(values: np.ma.MaskedArray) -> None:
+    middle, is_ordered = values.shape[2] // 2, values[4].filled(0) != 0
+    west, east = (values[3, :, part].compressed() for part in (np.s_[: middle - 3], np.s_[middle + 3 :]))
+    assert set(west) == {UNCHANGED} and np.ptp(east) <= 1 and east.max() <= UNCHANGED - LEAST_MARKED
+    assert values[3].count() > 0.95 * is_ordered.sum()
+
+
+def test_a_tile_keeps_the_near_infrared_that_was_measured(tmp_path: Path) -> None:
+    values = values_of(product_of(measured_in(tmp_path, LONS < 10.1), "mosaic", [BAY]))
+    west = values[:, :, :10]
+    assert west[0].count() == west[0].size
+    assert (west[3].filled(0) == MEASURED).all()
+    assert set(values[3].compressed()) == {MEASURED} and not values[3, :, -10:].count()
+
+
+def test_a_hidden_scene_costs_a_large_capture_nothing(tmp_path: Path) -> None:
+    forest = all_over(FOREST)
+    fleet = fleet_with(tmp_path, keys=CLEAR, on_2026_05_01=forest[:3], on_2026_06_01=forest)
+    values = values_of(
+        b"".join(Imager(fleet).stream(Shot("a-000", 1.1, 10.1, 0, 0, 0), 3000, product=True).chunks)
+    )
+    assert values[0].count() == values[0].size
+    assert (values[3].filled(0) == MEASURED).all()
+
+
+@pytest.mark.parametrize("is_streamed", [False, True])
+@pytest.mark.parametrize("ops", [(), ("cloud_mask",), ("cloud_mask", "orthorectify", "mosaic")])
+@pytest.mark.parametrize("seed", range(3))
+def test_each_pixel_says_whether_it_has_near_infrared(
+    tmp_path: Path, seed: int, ops: tuple[str, ...], is_streamed: bool
+) -> None:
+    maker = Imager(measured_in(tmp_path, ~patches(seed, 40, 0.3)))
+    shot = Shot("a-000", 1.1, 10.1, 0, 20 * seed, 50)
+    if is_streamed:
+        made = b"".join(maker.stream(shot, 3000, product=not ops).chunks)
+    else:
+        made = maker.capture(shot, 3000, product=not ops)
+    for op in ops:
+        made = maker.compute(op, [made], 2000, product=op == ops[-1])
+    assert describe(made).bands[3] == "near infrared"
+    for values in map(values_of, (made, maker.compute("orthorectify", [made], 1500, product=True))):
+        assert set(values[3].compressed()) == {MEASURED}
+        assert values[0].size / 4 < values[3].count() < values[0].count()
+
+
+def test_two_steps_on_products_blend_no_green_in(tmp_path: Path) -> None:
+    fleet = measured_in(tmp_path, LONS < 10.2)
+    maker, found = Imager(fleet), set[int]()
+    for pixel_m in (None, 150, 200):
+        made = [product_of(fleet, "mosaic", [box], pixel_m) for box in STRIPS]
+        for size_mb, is_last in ((1500, False), (30_000, True)):
+            made = [maker.compute("orthorectify", made, size_mb, product=is_last)]
+        found |= set(values_of(made[0])[3].compressed().tolist())
+    assert found == {MEASURED}
 
 
 @pytest.mark.parametrize("pixel_m", [None, 100, 150, 200])

@@ -22,9 +22,10 @@ def stated_baseline(earth: Earth) -> Past:
     """Return the past that each shot states. One that states none has the imagery before its own time."""
 
     def draw(grid: Grid, shot: Shot) -> Words:
+        own = earth.ground_of(shot)
         if shot.baseline_s is None:
-            return earth.earlier(grid, shot.time_s, shot.time_s)
-        ground = earth.earlier if shot.before_baseline else earth.cloudless
+            return own.earlier(grid, shot.time_s, shot.time_s)
+        ground = own.earlier if shot.before_baseline else own.cloudless
         return by_baseline(
             grid, shot, shot.baseline_s, lambda part, time_s: ground(part, time_s, shot.time_s)
         )
@@ -70,9 +71,8 @@ def _at_times(earth: Earth, grid: Grid, times_s: NDArray[np.float64], other: Gri
     nearest_s, picture = times_s[rows, columns], blank(other)
     for number, time_s in enumerate(np.unique(nearest_s[~np.isnan(nearest_s)]).tolist()):
         # Resampling blends a pixel with its neighbours, so those that have no time get the first one's ground.
-        np.copyto(
-            picture, earth.shown(other, time_s, shot.time_s), where=(nearest_s == time_s) | (not number)
-        )
+        shown = earth.ground_of(shot).shown(other, time_s, shot.time_s)
+        np.copyto(picture, shown, where=(nearest_s == time_s) | (not number))
     return picture
 
 

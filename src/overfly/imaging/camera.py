@@ -28,6 +28,11 @@ class Earth(Protocol):
     def states_cloud(self) -> bool:
         """Whether `sky` states anything anywhere."""
 
+    def ground_of(self, shot: Shot) -> "Earth":
+        """Return the Earth, without weather, in which a scene that has no near infrared is an error only where `shot`
+        was ordered. Around that it is like cloud: `clouded` has it, and the past has a hole there.
+        """
+
     def seen(self, grid: Grid, time_s: float) -> Words:
         """Return what a camera sees at that time."""
 

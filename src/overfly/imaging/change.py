@@ -15,6 +15,7 @@ from overfly.imaging.change_bands import DIFFERENCE, LEAST_MARKED, UNCHANGED, Qu
 from overfly.imaging.clouds import cloud_of, without
 from overfly.imaging.extent import extent_of
 from overfly.imaging.grid import Grid, lon_stretch, union
+from overfly.imaging.infrared import is_marked_in, marks_of
 from overfly.imaging.making import Making
 from overfly.imaging.operations import Context, masked_by, mosaic
 from overfly.imaging.raster import NEAR_INFRARED, Raster, Shot, Words, as_pixels, blank
@@ -58,6 +59,8 @@ def change(inputs: Sequence[Raster], context: Context) -> Raster:
     for number, raster in enumerate(inputs, 1):
         rims.append(borrowed := _present(layer, clouded, grid, raster, context))
         _note_holes(quality, layer, grid, raster, context)
+        if raster.unmeasured is not None:
+            _erase_unmeasured(layer, quality, grid, raster, context)
         for part in _painted(grid, raster, borrowed):
             new, last = layer[part], after[part]
             before[part] = np.where(new != 0, last, before[part])
@@ -142,6 +145,17 @@ def _note_holes(
                 quality[box][holes & context.earth.covers(part_of(grid, *box), shot.time_s)] = Quality.CLOUD
 
 
+def _erase_unmeasured(
+    layer: Words, quality: NDArray[np.uint8], grid: Grid, raster: Raster, context: Context
+) -> None:
+    """Erase from `layer` the pixels into which `raster` blends a scene without near infrared from beside the order."""
+    marks = blank(grid)
+    for part in _painted(grid, raster, _paint_means(marks, grid, marks_of(raster), context)):
+        is_green = is_marked_in(marks[part])
+        layer[part] = np.where(is_green, 0, layer[part])
+        quality[part] = np.where(is_green, Quality.NO_IMAGERY, quality[part])
+
+
 def _erase_patched(
     after: Words, pixels: NDArray[np.bool_], grid: Grid, shots: Sequence[Shot], context: Context
 ) -> None:
@@ -176,7 +190,9 @@ def _present(
         elif layer[window].any():
             part = part_of(grid, *window)
             shown = Raster(as_pixels(layer[window].copy()), part, raster.area, shots=(shot,))
-            spoilt = cloud_of(shown, context.earth) | context.earth.clouded(part, shot.time_s)
+            may_be_green = shot.lacks_infrared and raster.unmeasured is None
+            ground = context.earth if may_be_green else context.earth.ground_of(shot)
+            spoilt = cloud_of(shown, context.earth) | ground.clouded(part, shot.time_s)
             clouded[window] |= spoilt
             layer[window][spoilt] = 0
     return borrowed
@@ -232,9 +248,8 @@ def _made_again(making: Making, shots: Iterator[Shot], past: Past, context: Cont
         seen, old = earth.seen(making.grid, shot.time_s), past(making.grid, shot)
         now = Raster(as_pixels(seen), making.grid, window_of(shot), shots=(shot,))
         # Ground that only one side shows must add nothing to the difference of a pixel that it is blended into.
-        is_shown = (
-            (without(now, cloud_of(now, earth)) != 0) & ~earth.clouded(making.grid, shot.time_s) & (old != 0)
-        )
+        clouded = earth.ground_of(shot).clouded(making.grid, shot.time_s)
+        is_shown = (without(now, cloud_of(now, earth)) != 0) & ~clouded & (old != 0)
         shares = as_shares(is_shown) * (seen != 0)
         pictures = [shares, np.where(is_shown, old, seen)]
         pictures += [np.where(is_shown, seen, shares)] if context.averaged else []

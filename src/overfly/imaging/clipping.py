@@ -6,13 +6,14 @@ GDAL could do this, but a product's checksum must not depend on its version, and
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from overfly.imaging.camera import Framed, rings_of, window_of
-from overfly.imaging.grid import Grid
-from overfly.imaging.raster import Raster
+from overfly.imaging.grid import Bounds, Grid, union, wrap_lon
+from overfly.imaging.raster import Layers, Raster, Shot, filled
 from overfly.imaging.rims import rim_of
-from overfly.imaging.warp import windows
+from overfly.imaging.warp import window_around, windows
 from overfly.model.jobs.job import beside
 
 _Corners = list[tuple[float, float]]
@@ -33,6 +34,23 @@ def ordered(grid: Grid, shots: Sequence[Framed]) -> NDArray[np.bool_]:
     return inside
 
 
+def cropped_to_wanted(image: Layers) -> Layers:
+    """Return an image as if only the `wanted` ground of each shot had been captured. No pixel is resampled."""
+    shots = tuple(replace(it, outline=it.wanted or it.outline, wanted=()) for it in image.shots)
+    top, bottom, left, right = window_around(image.grid, union([window_of(shot) for shot in shots]))
+    grid = image.grid.window(top, left, bottom - top, right - left)
+    values = image.values[top:bottom, left:right]
+    return replace(image, values=values, grid=replace(grid, lon=wrap_lon(grid.lon)), shots=shots)
+
+
+def clipped(image: Raster | Layers) -> Raster | Layers:
+    layers = image.layers if isinstance(image, Raster) else image
+    inside = ordered(image.grid, image.shots)
+    values = filled(layers.values.shape, layers.nodata, layers.values.dtype)
+    values[inside] = layers.values[inside]
+    return replace(image, pixels=values) if isinstance(image, Raster) else replace(image, values=values)
+
+
 def wholly_ordered(grid: Grid, shot: Framed) -> NDArray[np.bool_]:
     """Return which pixels of a north-up grid over a shot's window have no ground outside its outline."""
     if not shot.outline:
@@ -43,11 +61,18 @@ def wholly_ordered(grid: Grid, shot: Framed) -> NDArray[np.bool_]:
 
 
 def ordered_in_capture(capture: Raster) -> NDArray[np.bool_]:
-    """Return which pixels of a raw capture, whose grid is skewed, have their centres on the ground that was ordered.
+    """Return which pixels of a raw capture, whose grid is skewed, have their centres on the ground that was ordered."""
+    return _centred_in(capture.grid, capture.area, capture.shots)
 
-    If an outline is too narrow to hold any, its box counts.
-    """
-    grid, area = capture.grid, capture.area
+
+def centred_in(grid: Grid, shot: Shot) -> NDArray[np.bool_]:
+    """Return which pixels of any grid have their centres on the ground that is wanted of a shot."""
+    area = window_of(shot := replace(shot, outline=shot.wanted or shot.outline))
+    return _centred_in(replace(grid, lon=beside(grid.lon, area.west)), area, [shot])
+
+
+def _centred_in(grid: Grid, area: Bounds, shots: Sequence[Framed]) -> NDArray[np.bool_]:
+    """If the outlines are too narrow to hold any centre, `area` counts."""
     scale = grid.lon_per_column * grid.lat_per_row - grid.lon_per_row * grid.lat_per_column
 
     def in_pixels(ring: Sequence[tuple[float, float]]) -> _Corners:
@@ -60,7 +85,7 @@ def ordered_in_capture(capture: Raster) -> NDArray[np.bool_]:
             for east, north in away
         ]
 
-    if (inside := _within(grid, [in_pixels(ring) for shot in capture.shots for ring in shot.outline])).any():
+    if (inside := _within(grid, [in_pixels(ring) for shot in shots for ring in shot.outline])).any():
         return inside
     box = (area.west, area.south), (area.east, area.south), (area.east, area.north), (area.west, area.north)
     return _within(grid, [in_pixels(box)])

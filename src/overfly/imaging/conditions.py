@@ -53,6 +53,7 @@ class Conditions:
         self.shown, self.clouded, self.as_of_s = ground.shown, ground.clouded, ground.as_of_s
         self.covers, self.patched, self.unstated = ground.covers, ground.patched, ground.unstated
         self.lacks_infrared, self.may_lack_infrared = ground.lacks_infrared, ground.may_lack_infrared
+        self.ground_of = ground.ground_of
 
     @property
     def states_cloud(self) -> bool:

@@ -5,6 +5,8 @@ lengths of its runs of pixels, which are in turn without data and with it.
 
 A raster's `Making`, if it has one, follows its pixels. It is no part of the lineage, from which it follows.
 
+A raster with `unmeasured` pixels has 0 in their fourth band, and its header says so by its measure.
+
 An input may also be another job's product, just as that was delivered.
 """
 
@@ -22,7 +24,19 @@ from numpy.typing import NDArray
 from overfly.imaging.grid import Bounds, Grid
 from overfly.imaging.making import Making
 from overfly.imaging.products_read import is_product, making_of_product, read_product
-from overfly.imaging.raster import BANDS, Band, Detections, Detector, Layers, Raster, Result, Shot, filled
+from overfly.imaging.raster import (
+    BANDS,
+    NEAR_INFRARED,
+    Band,
+    Detections,
+    Detector,
+    Layers,
+    Raster,
+    Result,
+    Shot,
+    filled,
+)
+from overfly.imaging.stored import with_stand_in
 from overfly.model import codec
 from overfly.model.jobs.job import CAPTURE
 
@@ -65,6 +79,7 @@ class _TileDetectionsHeader(_DetectionsHeader, tag=2):
     detector: Detector | None = None
 
 
+_PARTLY_INFRARED = "near infrared, or 0 where that was not measured"
 _LINEAGE_BYTES = 16
 _ALIGNMENT = 8
 """Kernels read whole pixels, so they start at a multiple of this many bytes."""
@@ -79,6 +94,10 @@ def encode(result: Result, lineage: bytes, *, sparse: bool = False, making: Maki
             _TileDetectionsHeader(*fields, result.detector) if result.detector else _DetectionsHeader(*fields)
         )
         return _joined(found, msgspec.json.encode(result.features))
+    if isinstance(result, Raster) and result.unmeasured is not None:
+        pixels = result.pixels.copy()
+        pixels[result.unmeasured, BANDS - 1] = 0
+        result = replace(result, pixels=pixels, measure=_PARTLY_INFRARED)
     values, runs = result.pixels if isinstance(result, Raster) else result.values, _NO_RUNS
     if sparse:
         has_data = result.has_data
@@ -105,6 +124,8 @@ def decode(data: bytes) -> Result:
         raster = Raster(
             pixels, header.grid, header.area, header.measure, header.shots, header.scale, header.offset
         )
+        if header.measure == _PARTLY_INFRARED:
+            raster = with_stand_in(replace(raster, measure=NEAR_INFRARED), pixels[..., BANDS - 1] == 0)
         return replace(raster, enlarged_from_deg=header.enlarged_from_deg)
     if isinstance(header, _LayersHeader):
         values = _image(body, header, len(header.bands), header.data_type, header.nodata)

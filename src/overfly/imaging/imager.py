@@ -23,14 +23,19 @@ from msgspec.structs import replace
 
 from overfly.imaging import conditions
 from overfly.imaging.camera import Earth, photograph, window_of
-from overfly.imaging.clipping import ordered, wholly_ordered
+from overfly.imaging.clipping import clipped, cropped_to_wanted, wholly_ordered
 from overfly.imaging.clouds import cloud_percent, data_share, masked_of_wanted
 from overfly.imaging.cog import write_cog
 from overfly.imaging.encoding import decode, encode, is_capture, lineage_of, making_of
 from overfly.imaging.extent import extent_of
 from overfly.imaging.feature_collection import write_collection
-from overfly.imaging.grid import LONGEST_DEG_M, Grid, grid_over, union, wrap_lon
-from overfly.imaging.infrared import with_blends_unmeasured, with_infrared_stated, without_stand_in
+from overfly.imaging.grid import LONGEST_DEG_M, Grid, grid_over, union
+from overfly.imaging.infrared import (
+    with_blends_unmeasured,
+    with_infrared_stated,
+    with_lacking,
+    without_stand_in,
+)
 from overfly.imaging.joining import join
 from overfly.imaging.making import Making, making_after
 from overfly.imaging.operations import Context, mosaic, orthorectify
@@ -49,7 +54,6 @@ from overfly.imaging.raster import (
     Words,
     as_pixels,
     blank,
-    filled,
 )
 from overfly.imaging.registry import BUILT_IN, check_signature, find_operation, not_installed, unload
 from overfly.imaging.sightings import joined
@@ -57,7 +61,6 @@ from overfly.imaging.stored import RASTER_TAG, as_stored
 from overfly.imaging.streamed import StreamedCapture, stream_capture
 from overfly.imaging.terrain import Terrain
 from overfly.imaging.tracebacks import described, print_traceback
-from overfly.imaging.warp import window_around
 from overfly.model.errors import InputError, OverflyError, SceneUnreadable
 from overfly.model.fleets.fleet import Fleet, OpCost, Yield
 from overfly.model.future import Future
@@ -125,11 +128,8 @@ class Imager:
 
     def stream(self, shot: Shot, size_mb: float, *, product: bool) -> StreamedCapture:
         """Return a capture as a stream that is rendered as it is read, for captures too large to hold in memory."""
-        [shot] = self._photograph(shot, 0).shots  # Its cloud is judged from a thumbnail.
-        # A thumbnail could miss a narrow strip of a scene without near infrared.
-        if self._earth.may_lack_infrared(grid_over(window_of(shot), 0), shot.time_s):
-            shot = replace(shot, lacks_infrared=True)
-        return stream_capture(self._earth, shot, self._pixels(size_mb), self._epoch, product=product)
+        thumbnail = self._photograph(shot, 0)  # Its cloud is judged from this.
+        return stream_capture(self._earth, thumbnail, self._pixels(size_mb), self._epoch, product=product)
 
     def preview(self, shot: Shot, size_mb: float) -> Picture:
         """Return a small picture of a capture, north-up. Its pixels are large, so none may reach past the order."""
@@ -201,6 +201,7 @@ class Imager:
 
         def run_plug_in(inputs: list[Any], context: Context) -> Result:
             faulthandler.enable()
+            inputs = [replace(it, unmeasured=None) if isinstance(it, Raster) else it for it in inputs]
             inputs = [as_ordered_for(cost, it, context) for it in inputs]
             given = replace(context, keeps_resolution=cost.yields == "detections")
 
@@ -264,7 +265,7 @@ class Imager:
             result: Result = replace(join(parts, context.with_pixels(round(pixels / ratio))), shots=shots)
         else:
             result = replace(work(results, context), shots=shots)
-            if product and op in BUILT_IN and isinstance(result, Raster):
+            if op in BUILT_IN and isinstance(result, Raster):
                 rasters = [it for it in results if isinstance(it, Raster)]
                 result = with_blends_unmeasured(op, result, rasters, context)
         if minds_grains and isinstance(result, Raster):
@@ -287,6 +288,10 @@ class Imager:
         The cloud of a shared tile is measured again too, since only the ground that is wanted of it counts.
         """
         result = decode(data)
+        if isinstance(result, Raster) and result.unmeasured is not None and is_capture(data):
+            result = with_lacking(
+                result, result.unmeasured
+            )  # A large one says only that it may lack the band.
         if is_product(data) and isinstance(result, Raster) and result.shots[0].wanted:
             is_noted = result.shots[0].cloud_percent is not None
             return _noting(result, *masked_of_wanted(result, self._earth)) if is_noted else result
@@ -325,17 +330,18 @@ class Imager:
             return write_collection(result, lineage) if product else encode(result, lineage)
         # Many viewers misplace a skewed GeoTIFF, so a product is always rectified.
         if isinstance(result, Raster) and product and not result.fits_its_area:
-            result = orthorectify([result], Context(result.grid.width * result.grid.height, self._earth))
+            context = Context(result.grid.width * result.grid.height, self._earth)
+            result = with_blends_unmeasured(ORTHORECTIFY, orthorectify([result], context), [result], context)
         is_clipped = (sparse and result.grid.is_north_up) or (
             product and any(it.outline or it.wanted for it in result.shots)
         )
         is_raster = isinstance(result, Raster)
         if isinstance(result, Raster):
-            result = as_stored(result) if product else replace(result, quality=None, unmeasured=None)
+            result = as_stored(result) if product else replace(result, quality=None)
         if product and isinstance(result, Layers) and any(it.wanted for it in result.shots):
-            result = _cropped_to_wanted(result)
+            result = cropped_to_wanted(result)
         if is_clipped:
-            result = _clipped(result)
+            result = clipped(result)
         if not product:
             return encode(result, lineage, sparse=sparse, making=making)
         assert isinstance(result, Layers)
@@ -454,23 +460,6 @@ def _shots_of(results: Sequence[Result]) -> tuple[Shot, ...]:
 
 def _is_whole_tile(shots: Sequence[Shot]) -> bool:
     return len(shots) == 1 and not (shots[0].outline or shots[0].wanted)
-
-
-def _cropped_to_wanted(image: Layers) -> Layers:
-    """Return an image as if only the `wanted` ground of each shot had been captured. No pixel is resampled."""
-    shots = tuple(replace(it, outline=it.wanted or it.outline, wanted=()) for it in image.shots)
-    top, bottom, left, right = window_around(image.grid, union([window_of(shot) for shot in shots]))
-    grid = image.grid.window(top, left, bottom - top, right - left)
-    values = image.values[top:bottom, left:right]
-    return replace(image, values=values, grid=replace(grid, lon=wrap_lon(grid.lon)), shots=shots)
-
-
-def _clipped(image: Raster | Layers) -> Raster | Layers:
-    layers = image.layers if isinstance(image, Raster) else image
-    inside = ordered(image.grid, image.shots)
-    values = filled(layers.values.shape, layers.nodata, layers.values.dtype)
-    values[inside] = layers.values[inside]
-    return replace(image, pixels=values) if isinstance(image, Raster) else replace(image, values=values)
 
 
 def _built_in(op: str, inputs: list[Any], context: Context) -> Result:

@@ -13,6 +13,7 @@ import math
 import warnings
 from collections.abc import Iterator, Sequence
 from contextlib import suppress
+from copy import copy
 from datetime import datetime
 from functools import cached_property
 from itertools import takewhile
@@ -24,12 +25,13 @@ from numpy.typing import NDArray
 from rasterio.errors import NotGeoreferencedWarning, RasterioError
 
 from overfly.imaging.camera import Cloudiness
+from overfly.imaging.clipping import centred_in
 from overfly.imaging.clouds import without
 from overfly.imaging.grid import Grid
-from overfly.imaging.raster import Raster, Words, blank
+from overfly.imaging.raster import Raster, Shot, Words, blank
 from overfly.imaging.scenes.pairs import by_shared_ground
 from overfly.imaging.scenes.resampling import affine_of as affine_of
-from overfly.imaging.scenes.scene import INFRARED_TAG, MIXED, UNKNOWN, Scene, unreadable
+from overfly.imaging.scenes.scene import INFRARED_TAG, MEASURED, MIXED, UNKNOWN, Scene, unreadable
 from overfly.model.errors import InputError, SceneUnreadable
 from overfly.model.fleets.fleet import SceneKeys
 
@@ -45,6 +47,8 @@ class Imagery:
 
     def __init__(self, paths: Sequence[str], epoch: datetime, tables: Sequence[SceneKeys] = ()) -> None:
         self._tables = tables
+        self._shot: Shot | None = None
+        """If only the ground of one capture needs near infrared, that capture."""
         self._paths, self._epoch, self._epoch_s = [Path(path) for path in paths], epoch, epoch.timestamp()
         with suppress(SceneUnreadable):
             _ = self._latest_first  # Headers that are known spare other jobs, should a file be lost later.
@@ -78,6 +82,17 @@ class Imagery:
     def _dated(self, path: Path) -> tuple[float, Scene]:
         scene = Scene(path, self._tables)
         return (scene.date - self._epoch).total_seconds() if len(self._paths) > 1 else -math.inf, scene
+
+    def ground_of(self, shot: Shot) -> "Imagery":
+        ground = copy(self)
+        ground._shot = shot
+        return ground
+
+    def _shows_vegetation(self, scene: Scene, grid: Grid, pixels: NDArray[np.bool_]) -> bool:
+        """Return whether a scene has near infrared. Raise OverflyError if it has none, and `pixels` need it."""
+        if scene.infrared != MEASURED and (not self._shot or (pixels & centred_in(grid, self._shot)).any()):
+            scene.check_infrared()
+        return scene.infrared == MEASURED
 
     def tags(self, grid: Grid, time_s: float) -> dict[str, str]:
         """Every scene that may show in the product counts, even if later ones hide it."""
@@ -119,8 +134,10 @@ class Imagery:
     def clouded(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
         found = np.zeros((grid.height, grid.width), np.bool_)
         for scene, layer, is_on_top in self._on_top(grid, time_s):
-            scene.check_infrared()
-            found |= is_on_top & (scene.cloud_in(layer) | scene.blends_cloud(grid))
+            if self._shows_vegetation(scene, grid, is_on_top):
+                found |= is_on_top & (scene.cloud_in(layer) | scene.blends_cloud(grid))
+            else:
+                found |= is_on_top
         return found
 
     def patched(self, grid: Grid, time_s: float) -> NDArray[np.bool_]:
@@ -196,8 +213,7 @@ class Imagery:
             has_past |= date_s < before_s
             clear = without(layer, scene.cloud_in(layer))
             settled = is_open & (date_s < before_s) & layer.has_data
-            if (wanted := settled & (clear != 0)).any():
-                scene.check_infrared()
+            if (wanted := settled & (clear != 0)).any() and self._shows_vegetation(scene, grid, wanted):
                 clear *= ~scene.blends_cloud(grid)
                 np.copyto(picture, self._comparable(scene, grid, clear, wanted, present_s), where=wanted)
             before_s[layer.has_data & np.isnan(before_s)] = self._day_before_s(date_s)

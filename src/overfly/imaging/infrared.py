@@ -1,7 +1,8 @@
 """Keeps the green that stands in for a missing near infrared out of every product.
 
 The cloud mask needs a fourth band to tell water, and every recipe has that mask. So between steps, a capture of a scene
-with three bands has a copy of green there, and its shot says so.
+with three bands has a copy of green there, and its shot says so. If only some pixels have such a copy, the raster
+states which, and each built-in step passes that on. A plug-in cannot, so for it whole tiles count.
 """
 
 from collections.abc import Callable, Sequence
@@ -13,37 +14,46 @@ from numpy.typing import NDArray
 from overfly.imaging.camera import Earth
 from overfly.imaging.encoding import encode
 from overfly.imaging.operations import Context, masked_by, mosaic
-from overfly.imaging.raster import NEAR_INFRARED, Raster, Result, as_pixels
+from overfly.imaging.raster import NEAR_INFRARED, Raster, Result, Words, as_pixels
+from overfly.imaging.stored import with_unmeasured
 from overfly.imaging.windows import centres, infrared_gaps
 from overfly.model.errors import OverflyError
 from overfly.model.jobs.job import CLOUD_MASK
 
 _SPECKS_APART = 11
-_ALL_SET = 0xFFFFFFFF
+_MEASURED, _UNMEASURED = 0x01010101, 0xFFFFFFFF
 _Run = Callable[[Sequence[Result]], Result]
 _Plane = NDArray[np.uint8]
 
 
 def with_infrared_stated(capture: Raster, earth: Earth) -> Raster:
-    """Return a raw capture whose shot says whether its window lacks near infrared.
+    """Return a raw capture that says which pixels of its window lack near infrared."""
+    if not earth.may_lack_infrared(capture.grid, time_s := capture.shots[0].time_s):
+        return capture
+    return with_lacking(capture, earth.lacks_infrared(capture.grid, time_s))
+
+
+def with_lacking(capture: Raster, lacking: NDArray[np.bool_]) -> Raster:
+    """Return a raw capture that says that these pixels lack near infrared.
 
     The camera also sees ground around the window. If only that lacks the band, it is cut out, so that no step blends
     its green into the rest.
     """
     grid, area, [shot] = capture.grid, capture.area, capture.shots
-    if not earth.may_lack_infrared(grid, shot.time_s):
-        return capture
-    lacking, (lons, lats) = earth.lacks_infrared(grid, shot.time_s), centres(grid, area.west)
+    lons, lats = centres(grid, area.west)
     wide = abs(grid.lon_per_column) + abs(grid.lon_per_row)
     tall = abs(grid.lat_per_column) + abs(grid.lat_per_row)
     is_between = (lons > area.west - wide) & (lons < area.east + wide)
     if (lacking & is_between & (lats > area.south - tall) & (lats < area.north + tall)).any():
-        return replace(capture, shots=(replace(shot, lacks_infrared=True),))
-    return replace(capture, pixels=as_pixels(np.where(lacking, 0, capture.words)))
+        return with_unmeasured(replace(capture, shots=(replace(shot, lacks_infrared=True),)), lacking)
+    pixels = as_pixels(np.where(lacking, 0, capture.words))
+    return replace(capture, pixels=pixels, shots=(replace(shot, lacks_infrared=False),), unmeasured=None)
 
 
 def unmeasured_in(raster: Raster) -> NDArray[np.bool_]:
     """Return the pixels whose near infrared was not measured. A product may have none beyond its shots' boxes too."""
+    if raster.unmeasured is not None:
+        return raster.unmeasured
     gaps = infrared_gaps(raster)
     found = np.asarray((raster.pixels[..., 3] == 0) & bool(gaps))
     for box in gaps:
@@ -51,18 +61,25 @@ def unmeasured_in(raster: Raster) -> NDArray[np.bool_]:
     return found
 
 
+def marks_of(raster: Raster) -> Raster:
+    """Return a raster with the same holes, which is white where `raster` has no near infrared, and else black."""
+    marks = np.where(unmeasured_in(raster), _UNMEASURED, _MEASURED) * raster.has_data
+    return replace(raster, pixels=as_pixels(marks.astype(np.uint32)))
+
+
+def is_marked_in(marks: Words) -> NDArray[np.bool_]:
+    """Return the pixels into which resampling has blended any of the white that `marks_of` gave."""
+    return np.asarray(marks > _MEASURED)
+
+
 def with_blends_unmeasured(op: str, result: Raster, inputs: Sequence[Raster], context: Context) -> Raster:
     """Return a built-in step's picture, in which no pixel counts as measured if a stand-in was blended into it."""
-    if not infrared_gaps(result) or all(shot.lacks_infrared for shot in result.shots):
+    has_none = result.all_shots_lack_infrared and all(it.unmeasured is None for it in inputs)
+    if has_none or not infrared_gaps(result):
         return result
-    marks = [
-        replace(
-            it, pixels=as_pixels((np.where(unmeasured_in(it), _ALL_SET, 1) * it.has_data).astype(np.uint32))
-        )
-        for it in inputs
-    ]
+    marks = list(map(marks_of, inputs))
     blended = masked_by(inputs, marks, context) if op == CLOUD_MASK else mosaic(marks, context)
-    return replace(result, unmeasured=unmeasured_in(result) | (blended.pixels[..., 3] != 0))
+    return with_unmeasured(result, is_marked_in(blended.words))
 
 
 def without_stand_in(op: str, run: _Run, inputs: Sequence[Result], rewind: Callable[[], None]) -> Result:

@@ -11,6 +11,7 @@ from overfly.imaging.grid import MAX_EMPTY_PIXELS, Bounds, Grid, grid_of, union
 from overfly.imaging.infrared import unmeasured_in
 from overfly.imaging.operations import MOST_ENLARGED, Context, drawn_together
 from overfly.imaging.raster import Raster, Words, as_pixels, blank
+from overfly.imaging.stored import with_unmeasured
 from overfly.imaging.warp import paint
 from overfly.imaging.windows import infrared_gaps
 
@@ -26,9 +27,9 @@ def join(parts: Sequence[Raster], context: Context) -> Raster:
     grid = next(_affordable_grids(parts, area, planned), planned)
     picture = drawn_together(parts, parts, grid, grid.bounds, blends=False)
     if any(map(infrared_gaps, parts)):
-        picture = replace(
-            picture, unmeasured=_copied(parts, map(_infrared_marks, parts), grid) == _UNMEASURED
-        )
+        shots = tuple(shot for part in parts for shot in part.shots)
+        unmeasured = _copied(parts, map(_infrared_marks, parts), grid) == _UNMEASURED
+        picture = with_unmeasured(replace(picture, shots=shots), unmeasured)
     if any(part.quality is None for part in parts):
         return picture
     reasons = _copied(parts, (np.array(part.quality, np.uint32) for part in parts), grid)

@@ -159,4 +159,4 @@ def _masked(raster: Raster, cloudy: Raster, context: Context, most_enlarged: flo
     if raster.measure == NEAR_INFRARED:  # In any other raster, cloud cannot be told.
         clear = without(cloudy, cloud_of(cloudy, context.earth))
         raster = replace(raster, pixels=as_pixels(clear if raster is cloudy else raster.words * (clear != 0)))
-    return replace(raster, pixels=as_pixels(resample(raster, grid)), grid=grid)
+    return replace(raster, pixels=as_pixels(resample(raster, grid)), grid=grid, unmeasured=None)

@@ -98,10 +98,10 @@ def _read(data: bytes, about: Provenance) -> Result:
         tags = page.tags[_METADATA].value
     grid = Grid(about.width, about.height, corner[3], corner[4], per_column, -per_row)
     bands, shots = tuple(map(Band, about.bands, about.scales, about.offsets)), about.shots
-    if _GREEN_AS_INFRARED.search(tags):
-        shots = tuple(replace(it, lacks_infrared=True) for it in shots)
     values.setflags(write=False)
     layers = Layers(values, grid, bands, math.nan if about.nodata is None else float(about.nodata), shots)
     has_colours = about.bands[:3] == ("red", "green", "blue") and len(bands) == BANDS + (bands[-1] == QUALITY)
     is_raster = has_colours and ((about.data_type, about.nodata) == ("uint8", 0) or RASTER_TAG in tags)
-    return as_raster(layers, about.bounds) if is_raster else layers
+    if _GREEN_AS_INFRARED.search(tags):
+        shots = tuple(replace(it, lacks_infrared=True) for it in shots)
+    return replace(as_raster(layers, about.bounds) if is_raster else layers, shots=shots)

@@ -128,7 +128,7 @@ class Raster(Struct, frozen=True):
     quality: NDArray[np.uint8] | None = None
     """Why each pixel of a `change` has no data. Only a product keeps this, as its fifth band."""
     unmeasured: NDArray[np.bool_] | None = None
-    """The pixels of a product that have no near infrared, where that is known better than from the shots."""
+    """The pixels that have no near infrared, if only some lack it. Without this, the shots tell for whole tiles."""
 
     @property
     def grains_deg(self) -> dict[Shot, float]:
@@ -136,6 +136,10 @@ class Raster(Struct, frozen=True):
         if self.enlarged_from_deg:
             return dict(zip(self.shots, self.enlarged_from_deg, strict=True))
         return {shot: self.grid.pixel_deg(shot.lat) for shot in self.shots}
+
+    @property
+    def all_shots_lack_infrared(self) -> bool:
+        return bool(self.shots) and all(shot.lacks_infrared for shot in self.shots)
 
     @property
     def pixel_ground(self) -> float:
@@ -160,7 +164,7 @@ class Raster(Struct, frozen=True):
         """The same pixels, with what each band means."""
         is_natural = self.measure == NEAR_INFRARED
         bands = _REFLECTANCES if is_natural else (*_COLOURS, Band(self.measure, self.scale, self.offset))
-        if is_natural and self.shots and all(shot.lacks_infrared for shot in self.shots):
+        if is_natural and self.unmeasured is None and self.all_shots_lack_infrared:
             bands = (*bands[:3], Band(NO_INFRARED))
         if self.quality is not None:
             return Layers(np.dstack([self.pixels, self.quality]), self.grid, (*bands, QUALITY), 0, self.shots)

@@ -2,10 +2,13 @@
 
 A raster's pixel has no data only if all its bands are 0, but a GeoTIFF has one no-data value for each band by
 itself. So a raster in which 0 is a value gets another no-data value, which none of its pixels has.
+
+Near infrared that was not measured has no data in a product. Green stands in for it again when that is read.
 """
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from overfly.imaging.grid import Bounds
 from overfly.imaging.raster import BANDS, NEAR_INFRARED, NO_INFRARED, WIDE_NODATA, Layers, Raster
@@ -40,7 +43,23 @@ def as_raster(stored: Layers, area: Bounds) -> Raster:
     raster = Raster(pixels, stored.grid, area, shots=stored.shots, quality=quality)
     if fourth.name not in (NEAR_INFRARED, NO_INFRARED):
         raster = replace(raster, measure=fourth.name, scale=fourth.scale, offset=fourth.offset)
-    for box in infrared_gaps(raster):
-        pixels[box][..., BANDS - 1] = pixels[box][..., 1]
     pixels.setflags(write=False)
-    return raster
+    return with_stand_in(raster, values[..., BANDS - 1] == stored.nodata)
+
+
+def with_stand_in(raster: Raster, is_empty: NDArray[np.bool_]) -> Raster:
+    """Return `raster` with green in the pixels whose near infrared `is_empty`, which it then states as unmeasured."""
+    if not (gaps := infrared_gaps(raster)):
+        return raster
+    pixels = raster.pixels.copy()
+    for box in gaps:
+        np.copyto(pixels[box][..., BANDS - 1], pixels[box][..., 1], where=is_empty[box])
+    pixels.setflags(write=False)
+    return with_unmeasured(replace(raster, pixels=pixels), is_empty)
+
+
+def with_unmeasured(raster: Raster, unmeasured: NDArray[np.bool_]) -> Raster:
+    """Return `raster`, which states that these pixels have no near infrared. If none has any, its shots say enough."""
+    has_data = raster.has_data
+    has_none = raster.all_shots_lack_infrared and unmeasured[has_data].all()
+    return replace(raster, unmeasured=None if has_none else unmeasured & has_data)

@@ -12,12 +12,12 @@ from itertools import chain
 import numpy as np
 from msgspec.structs import replace
 
-from overfly.imaging.camera import Earth, photograph
+from overfly.imaging.camera import Earth
 from overfly.imaging.clipping import ordered
 from overfly.imaging.cog import cog_head, level_shapes, tile_count, tile_shape
 from overfly.imaging.encoding import encode
-from overfly.imaging.grid import grid_over
-from overfly.imaging.raster import BANDS, Raster, Shot, as_pixels
+from overfly.imaging.grid import Grid, grid_over
+from overfly.imaging.raster import BANDS, Raster, Words, as_pixels
 
 _STRIP_PIXELS = 1 << 18
 _IMAGE_SHARE = 3 / 4
@@ -41,21 +41,35 @@ class StreamedCapture:
 
 
 def stream_capture(
-    earth: Earth, shot: Shot, pixels: int, epoch: datetime, *, product: bool
+    earth: Earth, thumbnail: Raster, pixels: int, epoch: datetime, *, product: bool
 ) -> StreamedCapture:
-    thumbnail = photograph(earth, shot, 0)
+    """Return the capture of which `thumbnail` is the smallest picture."""
+    [shot] = thumbnail.shots
     grid = (
         grid_over(thumbnail.area, round(pixels * _IMAGE_SHARE)) if product else thumbnail.grid.resized(pixels)
     )
     frame = replace(thumbnail, pixels=thumbnail.pixels[:0], grid=grid)
+    has_none = shot.lacks_infrared and thumbnail.unmeasured is None
+    # The thumbnail could miss a narrow strip of a scene without near infrared, so each part is asked as it is drawn.
+    if not has_none and earth.may_lack_infrared(grid, shot.time_s):
+        shots = (replace(shot, lacks_infrared=True),)
+        frame = replace(frame, shots=shots, unmeasured=np.zeros(frame.words.shape, np.bool_))
     return _tiled(earth, frame, shot.time_s, epoch) if product else _in_rows(earth, frame, shot.time_s)
+
+
+def _drawn(earth: Earth, frame: Raster, window: Grid, time_s: float) -> Words:
+    """Return a part of the capture. If `frame` states its unmeasured pixels, those have 0 for near infrared."""
+    words = earth.seen(window, time_s)
+    if frame.unmeasured is not None:
+        as_pixels(words := words.copy())[earth.lacks_infrared(window, time_s), BANDS - 1] = 0
+    return words
 
 
 def _in_rows(earth: Earth, frame: Raster, time_s: float) -> StreamedCapture:
     grid, head = frame.grid, encode(frame, b"")
     rows = max(1, _STRIP_PIXELS // grid.width)
     strips = (
-        earth.seen(grid.window(top, 0, min(rows, grid.height - top), grid.width), time_s).tobytes()
+        _drawn(earth, frame, grid.window(top, 0, min(rows, grid.height - top), grid.width), time_s).tobytes()
         for top in range(0, grid.height, rows)
     )
     return StreamedCapture(len(head) + grid.width * grid.height * BANDS, chain([head], strips))
@@ -72,10 +86,10 @@ def _tiled(earth: Earth, frame: Raster, time_s: float, epoch: datetime) -> Strea
                     rows, columns = min(down, height - top), min(across, width - left)
                     tile = np.zeros((down, across), np.uint32)
                     window = frame.grid.window(top, left, rows, columns, 2**level)
-                    tile[:rows, :columns] = earth.seen(window, time_s)
+                    tile[:rows, :columns] = _drawn(earth, frame, window, time_s)
                     if frame.shots[0].outline:
                         tile[:rows, :columns] *= ordered(window, frame.shots)
-                    if frame.shots[0].lacks_infrared:
+                    if frame.shots[0].lacks_infrared and frame.unmeasured is None:
                         as_pixels(tile)[..., 3] = 0
                     yield tile.tobytes()
 

@@ -19,7 +19,7 @@ from overfly.imaging.coasts import Axis, draw_land
 from overfly.imaging.grid import Grid
 from overfly.imaging.noise import BILLOW, HEIGHT, MOISTURE, SLOPE, level, sample, scramble, texel
 from overfly.imaging.packed import clamp, gather, in_vectors, mix, spread
-from overfly.imaging.raster import Words, blank
+from overfly.imaging.raster import Shot, Words, blank
 from overfly.orbits.kernel import checked_kernel, inlined_kernel
 
 CROP_LOG2_S = 23
@@ -71,6 +71,9 @@ class Terrain:
     """The synthetic Earth that captures show, unless the fleet file has its own `imagery`."""
 
     states_cloud = False
+
+    def ground_of(self, shot: Shot) -> "Terrain":
+        return self
 
     def seen(self, grid: Grid, time_s: float) -> Words:
         return _render(grid, time_s, cloudy=True)

@@ -183,6 +183,16 @@ def test_a_paced_reader_is_held_back_with_its_source(fleet: Fleet, refusal: Erro
     assert tries.count("a") < 15, "the batch rests between its tries, though a reader is still untried"
 
 
+@pytest.mark.parametrize("ever_fits", [True, False])
+def test_a_paced_reader_is_not_given_up_while_its_source_is_under_way(fleet: Fleet, ever_fits: bool) -> None:
+    too_soon = ErrorBody("its source is delivered too late", refused=True)
+    needs_sources(
+        fleet, lambda job, _: too_soon if "steps" in job and (any(fleet.jobs()) or not ever_fits) else None
+    )
+    answers = fleet.submit_all([{"key": "a"}, reader("b", "a")], paced=True)
+    assert [it.error for it in answers] == [None, None if ever_fits else too_soon] and fleet.now_s > 60
+
+
 def test_a_paced_reader_is_refused_if_no_earlier_line_gives_it_a_source(fleet: Fleet) -> None:
     needs_sources(fleet, lambda *_: NO_ROOM)
     jobs = [{"key": "a"}, reader("b", "a"), reader("c", "d"), reader("d", "c"), reader("e", "e")]

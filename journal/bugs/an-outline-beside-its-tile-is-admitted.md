@@ -8,6 +8,6 @@
 
 **Cause.** Admission allows 0.1°, which is more than half a tile.
 
-**Still open.** No fix was tried.
+**Fix.** A `product` step is refused if its outline has none of the tile's ground. A tile's pixels can end a fraction of one short of its edge, so an outline in that strip gets the nearest pixel, and no longer raises.
 
-**Test.** `tests/known_issues/test_admission.py`.
+**Test.** `tests/simulation/test_outlines_of_products.py`.

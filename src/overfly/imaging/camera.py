@@ -110,6 +110,14 @@ def window_of(shot: Framed) -> Bounds:
     return Bounds(west, min(lats), west + (max(lons) - min(lons)), max(lats))
 
 
+def is_on_tile(shot: Framed) -> bool:
+    """Return whether a shot's window has any ground of its tile. An outline may reach a little past that."""
+    window, tile = window_of(shot), tile_bounds(shot.lat, shot.lon)
+    east_deg = wrap_lon(window.west - tile.west)
+    is_between = window.west - window.east < east_deg < tile.east - tile.west
+    return is_between and window.south < tile.north and tile.south < window.north
+
+
 def rings_of(shot: Framed) -> Outline:
     """Return the shot's outline, with longitudes that run on past 180 degrees so that it is in one piece."""
     return tuple(tuple((beside(lon, shot.lon), lat) for lon, lat in ring) for ring in shot.outline)

@@ -71,13 +71,14 @@ def windows(grid: Grid, area: Bounds) -> Iterator[tuple[float, Window]]:
 
 
 def window_around(grid: Grid, area: Bounds) -> Window:
-    """Return the fewest pixels of a north-up grid that hold all that it has of `area`."""
+    """Return the fewest pixels of a north-up grid that hold all that it has of `area`, or else the nearest one."""
 
     def outward(start: float, end: float, size: int) -> tuple[int, int]:
         first = min(max(math.floor(start + _SLACK), 0), size - 1)
         return first, min(max(math.ceil(end - _SLACK), first + 1), size)
 
-    turn_deg, _ = next(windows(grid, area))
+    turns_deg = (turn_deg for turn_deg, _ in windows(grid, area))
+    turn_deg = next(turns_deg, 360.0 * round((grid.lon - area.west) / 360))
     top, bottom = ((lat - grid.lat) / grid.lat_per_row for lat in (area.north, area.south))
     left, right = ((lon + turn_deg - grid.lon) / grid.lon_per_column for lon in (area.west, area.east))
     return *outward(top, bottom, grid.height), *outward(left, right, grid.width)

@@ -23,6 +23,7 @@ from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.needs import Needs, Saved
 from overfly.ground.sequencer.sharding.shards import Shards
 from overfly.ground.stream.messages import PlanStanding, WatchSources
+from overfly.imaging.camera import is_on_tile
 from overfly.imaging.extent import extent_deg_of
 from overfly.model.calls.principal import POOL, Principal
 from overfly.model.errors import InputError, Unavailable
@@ -305,6 +306,11 @@ def _check_outline(step: Step, source: Job | None) -> None:
         check_outline(step.outline, tile.lat, tile.lon)
     except ValueError as error:
         raise InputError(f"step {step.id!r}: {error}") from None
+    if not is_on_tile(replace(tile, outline=step.outline)):
+        raise InputError(
+            f"step {step.id!r}: `outline` reaches beyond the tile of {step.job!r}, and has none of its ground; "
+            "draw it within that job's product"
+        )
 
 
 def _blamed(live: LiveJob) -> set[str]:

@@ -8,6 +8,6 @@
 
 **Cause.** The API process hands the site only the longest wait among those jobs, and the site gives that to all of them.
 
-**Still open.** No fix was tried.
+**Fix.** The API process hands the site each job's own wait, as the site already did for the leader. The field for the longest wait is gone.
 
-**Test.** `tests/known_issues/test_admission.py`.
+**Test.** `tests/api/test_bursts.py`: `test_a_job_that_was_turned_away_has_waited_no_longer_than_since_its_first_try`.

@@ -122,6 +122,34 @@ def test_a_crowd_is_asked_back_ever_later_but_an_urgent_job_is_not(monkeypatch: 
     with_api(scenario)
 
 
+def test_a_job_that_was_turned_away_has_waited_no_longer_than_since_its_first_try(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async def take_turn(*_: object, is_urgent: bool) -> bool:
+        return next(turns)
+
+    async def scenario(service: EchoService, session: aiohttp.ClientSession, url: str) -> None:
+        async def send(key: str) -> None:
+            async with session.post(f"{url}/v1/jobs", json={"key": key}) as response:
+                assert response.status == 503
+
+        tries, now = submitting(service, BUSY), asyncio.get_running_loop().time
+        await send("earlier")
+        await asyncio.sleep(0.1)
+        first_s = now()
+        for key in "ab":
+            await send(key)
+        told = tries[0].turned_away_wall_s
+        assert told[mark_of("", "earlier")] > told[mark_of("", "a")]
+        waits_s.extend((told[mark_of("", "a")], now() - first_s))
+
+    turns, waits_s = iter([False, False, True]), list[float]()
+    monkeypatch.setattr(pacing._Lane, "take_turn", take_turn)
+    with_api(scenario)
+    told_s, longest_s = waits_s
+    assert told_s <= longest_s
+
+
 def test_the_site_is_told_once_of_the_jobs_that_were_turned_away(monkeypatch: pytest.MonkeyPatch) -> None:
     turns = iter([False, True, True])
 
@@ -133,7 +161,7 @@ def test_the_site_is_told_once_of_the_jobs_that_were_turned_away(monkeypatch: py
         for key in "abc":
             async with session.post(f"{url}/v1/jobs", json={"key": key}) as response:
                 assert response.status == 503
-        assert [list(one.turned_away) for one in tries] == [[mark_of("", "a")], []]
+        assert [list(one.turned_away_wall_s) for one in tries] == [[mark_of("", "a")], []]
 
     monkeypatch.setattr(pacing._Lane, "take_turn", take_turn)
     with_api(scenario)

@@ -92,7 +92,7 @@ def test_a_plain_client_that_a_busy_site_has_turned_away_is_not_admitted_late(tm
     stage = Services(tmp_path)
     stage.run(5000)
     first, second = (stage.world.machines[site].core.service for site in stage.world.fleet.sites[-2:])
-    crowded = ThisTry(crowded_wall_s=2000 / stage.world.timeline.speed, turned_away=[mark_of("", "plain")])
+    crowded = ThisTry(turned_away_wall_s={mark_of("", "plain"): 2000 / stage.world.timeline.speed})
     stage.hear([first.submit(chain("in the crowd"), FIRST_OPERATOR, this_try=crowded)])
     [plain] = stage.hear([second.submit(chain("plain", deadline_s=2100), FIRST_OPERATOR)])
     [quote] = stage.hear([second.quote(chain(), FIRST_OPERATOR)])

@@ -74,8 +74,7 @@ class _Relayed(TypedDict, total=False):
     more_body: bool
     is_waiting: bool
     relayed_wall_s: float
-    crowded_wall_s: float
-    turned_away: list[int]
+    turned_away_wall_s: dict[int, float]
     queued_s: float
     has_credit: bool
     tokens_revision: int

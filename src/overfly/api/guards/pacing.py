@@ -19,7 +19,7 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from overfly.api.guards.limits import replaying, whole_body
 from overfly.api.guards.returns import Returns
-from overfly.api.guards.tries import CROWDED_KEY, GRANT, HAS_CREDIT_KEY, TURNED_AWAY_KEY, waited_wall_s
+from overfly.api.guards.tries import GRANT, HAS_CREDIT_KEY, TURNED_AWAY_KEY, waited_wall_s
 from overfly.api.replies import respond
 from overfly.ground.network.calls import BUSY
 from overfly.ground.network.turned_away import TurnedAway, mark_of
@@ -135,7 +135,7 @@ class _Paced:
             scope = {**scope, HAS_CREDIT_KEY: True}
             self._untold.add({}, time.monotonic(), PATIENCE_WALL_S)
             if waits := self._untold.hand_over(time.monotonic()):
-                scope |= {CROWDED_KEY: max(waits.values()), TURNED_AWAY_KEY: list(waits)}
+                scope |= {TURNED_AWAY_KEY: waits}
             await self._site(scope, receive, take_grant)
             return True
         finally:

@@ -8,9 +8,8 @@ from starlette.datastructures import Headers
 from overfly.ground.network.first_try import ThisTry
 from overfly.model.calls.confirming import WAITED
 
-CROWDED_KEY = "crowded_wall_s"
-TURNED_AWAY_KEY = "turned_away"
-"""The ASGI scope keys of the fields of `ThisTry` that have these names."""
+TURNED_AWAY_KEY = "turned_away_wall_s"
+"""The ASGI scope key of the field of `ThisTry` that has this name."""
 QUEUED_KEY = "queued_s"
 """The ASGI scope key of the mission time that a job has waited in its batch."""
 HAS_CREDIT_KEY = "has_credit"
@@ -40,10 +39,9 @@ def try_of(request: Request) -> ThisTry:
     scope = request.scope
     return ThisTry(
         wall_s,
-        scope.get(CROWDED_KEY, 0),
         scope.get(LEFT),
         scope.get(QUEUED_KEY, 0),
-        scope.get(TURNED_AWAY_KEY, ()),
+        scope.get(TURNED_AWAY_KEY, {}),
         scope.get(HAS_CREDIT_KEY, False),
         scope.get(TOKENS_REVISION_KEY, 0),
     )

@@ -21,7 +21,7 @@ client has not said that it waited, the kind is `admission_in_doubt`. No job is 
 """
 
 import math
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 from typing import NamedTuple
 
 from overfly.model.fleets.fleet import Fleet
@@ -38,14 +38,12 @@ class ThisTry(NamedTuple):
 
     waited_wall_s: float | None = None
     """How long ago its client first tried, if that has said so."""
-    crowded_wall_s: float = 0
-    """For how long this site has been turning away the jobs in `turned_away` without telling the leader."""
     left: Future[None] | None = None
     """It is resolved if the client hangs up."""
     queued_s: float = 0
     """For how long the job has waited at this site, in a batch."""
-    turned_away: Collection[int] = ()
-    """The marks of the jobs that this site has turned away since it last took a try: see `turned_away.py`."""
+    turned_away_wall_s: Mapping[int, float] = {}
+    """For how long this site has turned away each job since it last took a try, by its mark: see `turned_away.py`."""
     has_credit: bool = False
     """Whether it has got its credit from the API process: see `service/credits.py`."""
     tokens_revision: int = 0

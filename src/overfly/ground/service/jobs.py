@@ -9,7 +9,7 @@ jobs are identical.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 from msgspec import UNSET, UnsetType
@@ -90,7 +90,7 @@ class JobService:
         If there is no leader, answer only if the job's key is already in use, and otherwise with 503.
         """
         received_s, speed = self._host.now(), self._host.speed
-        self._note_turned_away(this_try.turned_away, this_try.crowded_wall_s * speed)
+        self._note_turned_away({mark: it * speed for mark, it in this_try.turned_away_wall_s.items()})
         try:
             job = replace(parse_job(raw, self.fleet), dates_s=dates_s)
         except InputError:
@@ -110,7 +110,7 @@ class JobService:
         if not self._credits.take(
             who.owner, job.key, is_urgent=is_urgent, waited_wall_s=waited_wall_s, deadline_s=job.deadline_s
         ):
-            self._note_turned_away([mark_of(who.owner, job.key)], this_try.queued_s)
+            self._note_turned_away({mark_of(who.owner, job.key): this_try.queued_s})
             return BUSY
         try:
             return (answer := await self._ask_leader(job, who, is_waiting, this_try, received_s))
@@ -143,8 +143,8 @@ class JobService:
         lead = self._membership.lead
         return replace(answer, grant=_NO_ROOM) if not answer.grant and lead and lead.is_behind else answer
 
-    def _note_turned_away(self, marks: Iterable[int], ago_s: float) -> None:
-        self._untold.add(dict.fromkeys(marks, ago_s), self._host.now(), self._membership.first_tries.retry_s)
+    def _note_turned_away(self, waits_s: Mapping[int, float]) -> None:
+        self._untold.add(waits_s, self._host.now(), self._membership.first_tries.retry_s)
 
     @answered
     async def quote(

@@ -8,6 +8,7 @@
 
 **Cause.** A start notes as retired only the nodes that left in a version, and not those that the stated file leaves out.
 
-**Still open.** No fix was tried.
+**Fix.** The records keep the names in the fleet file. A start on a stated file notes as retired those that it leaves out, and so too the nodes that had joined under the earlier file.
+Release 0.4.0 did not record the names, so a node of the file that is left out in the very stop of the upgrade is not noted.
 
-**Test.** `tests/known_issues/test_given_out.py`.
+**Test.** `tests/simulation/test_stops.py`: `test_a_node_that_a_stop_has_retired_does_not_join_again`.

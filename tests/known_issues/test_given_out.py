@@ -13,9 +13,6 @@ from overfly.model.fleets.numbering import Numbering
 from tests.backup.test_what_was_given_out import backup_with
 from tests.known_issues.marks import known_issue, known_issue_with_control, promised
 from tests.runtime.test_stops_of_a_cluster import write_fleet
-from tests.simulation.starts import described, start_on, stated
-from tests.simulation.test_outages import answer, service
-from tests.simulation.test_refits import draft_of
 from tests.simulation.test_stops import retire_under
 from tests.simulation.test_timelines import Flight
 
@@ -29,21 +26,6 @@ def test_a_stop_gives_no_node_the_number_of_one_that_has_retired(tmp_path: Path)
     fleet = flight.ground_control.state.fleet
     with promised():
         assert old.ipn_number("gone") not in map(fleet.ipn_number, new.names)
-
-
-@known_issue_with_control("the nodes that a stop's file leaves out are not noted as retired")
-def test_a_node_that_a_stop_has_retired_does_not_join_again(tmp_path: Path, is_triggered: bool) -> None:
-    flight = Flight(tmp_path)
-    new = flight.world.fleet.first
-    old = replace(new, stations=(*new.stations, replace(new.stations[0], name="gone", control=False)))
-    if is_triggered:
-        start_on(flight, described(old))
-        start_on(flight, stated(new))
-    else:
-        retire_under(flight, old, "gone")
-    said = answer(flight, service(flight).change_orbits(draft_of(old)))
-    with promised():
-        assert said.code == 422 and "gone has been retired" in said.reason
 
 
 @known_issue_with_control("an earlier release's backup does not say which numbers were given out")

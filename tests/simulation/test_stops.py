@@ -162,6 +162,23 @@ def test_a_retired_name_is_not_given_again_after_a_stop(tmp_path: Path) -> None:
     assert said.code == 422 and "gone has been retired" in said.reason
 
 
+@pytest.mark.parametrize("had_joined", [False, True])
+def test_a_node_that_a_stop_has_retired_does_not_join_again(tmp_path: Path, had_joined: bool) -> None:
+    flight = Flight(tmp_path)
+    new = flight.world.fleet.first
+    old = replace(new, stations=(*new.stations, replace(new.stations[0], name="gone", control=False)))
+    if had_joined:
+        first = replace(new, stations=(*new.stations, replace(old.stations[-1], name="other")))
+        grown = replace(first, stations=(*first.stations, old.stations[-1]))
+        flight.world.cluster.commit({}, first_orbits_entry(FleetUpdates(first, Almanac())), ())
+        change_from(flight, first, Almanac().next_version(first, draft_of(grown), 0))
+    else:
+        start_on(flight, described(old))
+        start_on(flight, stated(new))
+    said = answer(flight, service(flight).change_orbits(draft_of(old)))
+    assert said.code == 422 and "gone has been retired" in said.reason
+
+
 def test_a_stop_whose_file_still_lists_a_retired_node_does_not_bring_it_back(tmp_path: Path) -> None:
     flight = Flight(tmp_path)
     new = flight.world.fleet.first

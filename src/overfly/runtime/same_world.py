@@ -46,7 +46,8 @@ def describe_file(fleet: Fleet, world: WorldDescription, stated_s: float = 0) ->
     given = _not_at_default(fleet)
     given.pop("scenes", None)
     given["overfly"] = given.pop("settings", {})
-    return FileDescription(world, {key: text for key, text in _flatten(given) if key not in world}, stated_s)
+    tuning = {key: text for key, text in _flatten(given) if key not in world}
+    return FileDescription(world, tuning, stated_s, tuple(fleet.names))
 
 
 def _flatten(table: dict[str, object], prefix: str = "") -> Iterator[tuple[str, str]]:

@@ -8,13 +8,14 @@ update of an orbit whose elements it only repeats.
 A restore records its file too, but takes no version back that still applies to that file.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from overfly.ground.fleet.version_records import (
     ended_keys,
+    joined_in,
     kept_from,
     outlook_in,
     retired_in,
@@ -32,7 +33,7 @@ _MOST_KEYS_IN_TRAIL = 50
 class LastFile(codec.Extensible, frozen=True):
     described: FileDescription | None = None
     retired: tuple[str, ...] = ()
-    """The nodes that left in the versions of earlier files."""
+    """The nodes that left in the versions of earlier files, or that a stated file has left out."""
 
 
 class Start(NamedTuple):
@@ -61,11 +62,13 @@ def start_on(records: Mapping[str, bytes], fleet: Fleet, file: FileDescription |
     """Return what a leader has to commit, whose host has a `file` with no `unstated_change`."""
     last = last_file_in(records).described or FileDescription({})
     is_change = file is not None and file.stated_s > last.stated_s and file.world != last.world
-    return _take(records, fleet, file, now_s, keeps_orbits=is_change)._replace(is_change=is_change)
+    served = {*last.nodes, *joined_in(ended_keys(records, fleet))} if is_change else set()
+    start = _take(records, fleet, file, now_s, served.difference(fleet.names), keeps_orbits=is_change)
+    return start._replace(is_change=is_change)
 
 
 def restore_on(records: Mapping[str, bytes], fleet: Fleet, file: FileDescription, now_s: float) -> Start:
-    return _take(records, fleet, file, now_s, keeps_orbits=True)
+    return _take(records, fleet, file, now_s, (), keeps_orbits=True)
 
 
 def _take(
@@ -73,6 +76,7 @@ def _take(
     fleet: Fleet,
     file: FileDescription | None,
     now_s: float,
+    left_out: Iterable[str],
     *,
     keeps_orbits: bool,
 ) -> Start:
@@ -84,7 +88,7 @@ def _take(
         and (kept := kept_from(ended, fleet, now_s))
     ):
         after |= waiting_entry(fleet, kept)
-    now, acts = replace(last, retired=tuple(sorted({*last.retired, *retired_in(ended)}))), []
+    now, acts = replace(last, retired=tuple(sorted({*last.retired, *retired_in(ended), *left_out}))), []
     if file is not None:
         earlier = last.described or file
         now = replace(now, described=replace(file, stated_s=max(file.stated_s, earlier.stated_s)))

@@ -5,7 +5,7 @@ that of the recorded file have *ended*, and the leader deletes them.
 """
 
 import re
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 
 from overfly.ground.fleet.updates import FleetUpdates
 from overfly.ground.records.schema import LAST_FILE, VERSION, read_all
@@ -57,8 +57,15 @@ def stems_in(ended: Mapping[str, bytes]) -> list[str]:
 
 
 def retired_in(ended: Mapping[str, bytes]) -> set[str]:
-    versions = (one for stem in stems_in(ended) for one in versions_under(ended, stem))
-    return {node for one in versions if one.nodes for node in one.nodes.leaving}
+    return {node for change in _changes_in(ended) for node in change.leaving}
+
+
+def joined_in(ended: Mapping[str, bytes]) -> set[str]:
+    return {node for change in _changes_in(ended) for node in change.joining}
+
+
+def _changes_in(ended: Mapping[str, bytes]) -> Iterator[RosterChange]:
+    return (one.nodes for stem in stems_in(ended) for one in versions_under(ended, stem) if one.nodes)
 
 
 def kept_from(ended: Mapping[str, bytes], fleet: Fleet, now_s: float) -> FleetVersion | None:

@@ -24,6 +24,8 @@ class FileDescription(Extensible, frozen=True):
     """All other values, in the same form."""
     stated_s: float = 0
     """The Unix time at which an operator said that the fleet is to run on this file. It is 0 for the fleet's first."""
+    nodes: tuple[str, ...] = ()
+    """The names of its satellites and stations. Release 0.4.0 did not record them."""
 
 
 def difference(earlier: WorldDescription, now: WorldDescription, most: int = 3) -> str | None:

@@ -41,6 +41,8 @@ _MOST_DAYS, _SATELLITE_DAYS = 14, 1440
 """A search covers so many days. In a large fleet that would take too long, so it covers fewer, but at least one."""
 _TURN_S = 3 * 3600
 """How much mission time a search covers in one turn."""
+_LONGEST_WINDOW_S = 1800
+"""A satellite at 2,000 km takes 29 minutes from one horizon to the other."""
 _ANGLE_WITHIN_S = 0.1
 
 
@@ -124,6 +126,7 @@ class Search:
             np.zeros_like(capture_s),
             capture_s,
             fleet.settings.access_guard_s,
+            overlap_s=_LONGEST_WINDOW_S,
         )
         self._forecast: Forecast | None = None
         self._found: list[Opportunity] = []

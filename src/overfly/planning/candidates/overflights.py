@@ -22,7 +22,8 @@ OVERFLIGHT_S = 600
 _OVERLAP_S = 300
 """Access windows are computed one span of time after another.
 
-The spans overlap by at least this much, so that a window cut off at the end of one span is found whole in the next.
+The spans overlap by this much, so that a window cut off at the end of one span is found whole in the next.
+Of a longer window, only the later part is then found.
 """
 
 
@@ -46,6 +47,7 @@ class OverflightSearch:
         capture_s: Ints,
         guard_s: float,
         spans_s: Floats | None = None,
+        overlap_s: int = _OVERLAP_S,
     ) -> None:
         """For each satellite, `commanded_s` has its earliest capture and `capture_s` the time that one takes.
 
@@ -54,6 +56,7 @@ class OverflightSearch:
         self._sky, self._captures, self._spans_s = sky, captures, spans_s
         self._commanded_s, self._capture_s, self._guard_s = commanded_s, capture_s, guard_s
         self._from_s = self._known_s = from_s
+        self._overlap_s = overlap_s
         self._windows = np.empty((4, 0), np.int64)
         """The access windows found so far, one in each column. The rows are satellite, start, end and tile."""
         self.open_s: tuple[int, int] | None = None
@@ -80,7 +83,7 @@ class OverflightSearch:
 
         Such a short extension would mostly recompute the overlap with the last span.
         """
-        return self._known_s if 0 < until_s - self._known_s < _OVERLAP_S else until_s
+        return self._known_s if 0 < until_s - self._known_s < self._overlap_s else until_s
 
     def overflights(self, until_s: int) -> Overflights:
         """Return the overflights up to `until_s`, or further if they are known already, in order of their start."""
@@ -101,8 +104,7 @@ class OverflightSearch:
     def _compute(self, until_s: int) -> None:
         if until_s <= self._known_s:
             return
-        cut = self._windows[2] >= self._known_s - self._guard_s - 1
-        from_s = max(self._from_s, int(self._windows[1, cut].min(initial=self._known_s - _OVERLAP_S)))
+        from_s = max(self._from_s, self._known_s - self._overlap_s)
         found = self._sky.access_windows_of(self._captures, from_s, until_s)
         if self._spans_s is not None:
             found = [cut_to(windows, self._spans_s) for windows in found]
@@ -113,6 +115,8 @@ class OverflightSearch:
         start_s = np.maximum(np.maximum(start_s, from_s), self._commanded_s[satellite])
         fresh = np.array([satellite, start_s, end_s, tile], np.int64)
         fresh = fresh[:, end_s - start_s >= self._capture_s[satellite]]
+        cut = self._windows[2] >= self._known_s - self._guard_s - 1
+        cut &= self._windows[1] >= from_s
         if self._known_s > self._from_s:
             fresh = fresh[:, fresh[2] >= self._known_s - self._guard_s - 1]
         self._windows, self._known_s = np.concatenate((self._windows[:, ~cut], fresh), axis=1), until_s

@@ -62,18 +62,18 @@ export function drawTimeline({ record, tasks, transfers, revisions }, stations, 
       svg("circle", { class: "done", cx: right, cy: y(to), r: 2.5 }));
   });
 
-  const slots = tasks.map(({ step, attempt, op, node, start_s, end_s, reported_end_s: realS, turn_deg, battery_wh, shared_aim }) => {
+  const slots = tasks.map(({ step, attempt, op, node, start_s, end_s, reported_end_s: realS, reported_start_s: begunS, turn_deg, battery_wh, shared_aim }) => {
     // The camera works while the processor does, so it has a strip of its own.
     const [top, height] = op === "capture" ? [-SLOT / 2 - CAMERA_PX - 2, CAMERA_PX] : [-SLOT / 2, SLOT];
     const box = { y: y(node) + top, height, width: Math.max(4, x(end_s) - x(start_s)), rx: 2 };
     const isDone = realS !== null && realS <= nowS;
-    const left = x(isDone ? start_s + realS - end_s : start_s);
+    const left = x(isDone ? (begunS ?? start_s + realS - end_s) : start_s);
     const report = isDone ? `reported ended at ${moment(realS, timeOfDay)}` : "not reported ended";
     const flight = [shared_aim && `; in a shared exposure aimed at ${shared_aim.join(", ")}`, turn_deg !== null && `; after a turn of ${Math.round(turn_deg)}°`, battery_wh !== null && `; leaves at least ${Math.round(battery_wh)} Wh`];
     return svg("g", { class: op === "capture" ? "capture" : "compute" },
       svg("title", {}, `${step}, attempt ${ordinal(attempt, revisions)}: planned from ${moment(start_s, timeOfDay)} for ${span(end_s - start_s)}; ${report}`, flight),
       svg("rect", { ...box, class: "slot", x: x(start_s) }),
-      isDone && svg("rect", { ...box, class: "done", x: left + 1, width: box.width - 2, y: box.y + 1.5, height: height - 3, rx: 1 }),
+      isDone && svg("rect", { ...box, class: "done", x: left + 1, width: Math.max(4, x(realS) - left) - 2, y: box.y + 1.5, height: height - 3, rx: 1 }),
       height === SLOT && box.width > LETTER_PX * step.length + 6 && svg("text", { class: isDone ? "on" : "label", x: left + 4, y: y(node) + 4 }, step));
   });
 

@@ -31,6 +31,8 @@ class Assignment:
     """The first slot of any task or transfer in the command. Until then, the job is only waiting."""
     made: dict[Output, float] = field(default_factory=dict)
     """The outputs that were made here, and when."""
+    starts_s: dict[Output, float] = field(default_factory=dict)
+    """When the processing steps among them began."""
     oversize_mb: dict[str, float] = field(default_factory=dict)
     """As in `Report.oversize_mb`."""
     cut_short_s: dict[str, float] = field(default_factory=dict)

@@ -127,7 +127,7 @@ class Unit:
             if execution is not self.running or (execution.step is not None and now_s > end_s):
                 doublings = math.ceil(math.log2(max(1, (now_s - end_s) / ON_TIME_S)))
                 end_s = max(now_s + ON_TIME_S, min(end_s + ON_TIME_S * 2**doublings, latest_s))
-            runs.append(Run(task.output, end_s))
+            runs.append(Run(task.output, end_s, execution.start_s if execution.step else None))
         return runs
 
     def behind(self, job: str, begun: Iterable[Run]) -> list[Run]:

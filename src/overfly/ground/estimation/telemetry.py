@@ -51,6 +51,7 @@ class JobTelemetry:
     """The stations that have had the whole product, and seemed unable to read it."""
     ends_s: dict[Output, float] = field(default_factory=dict)
     """The actual or expected end time of each step execution that has been reported as started."""
+    starts_s: dict[Output, float | None] = field(default_factory=dict)
     made: set[Output] = field(default_factory=set)
     saved: set[Output] = field(default_factory=set)
     oversize_mb: dict[str, float] = field(default_factory=dict)
@@ -127,6 +128,7 @@ class JobTelemetry:
         if last is None or last.backing != latest.backing or held != self.holders.has_what(telemetry.node):
             self.changes_of_stock += 1
         self.ends_s.update((run.output, run.end_s) for run in report.runs)
+        self.starts_s.update((run.output, run.start_s) for run in report.runs)
         self.made.update(run.output for run in report.runs if run.end_s <= telemetry.at_s)
         self.saved.update(report.saved)
         self.dropped.update(report.dropped)
@@ -219,7 +221,7 @@ class JobTelemetry:
         return known is None or known.at_s < detour.at_s
 
     def runs(self) -> tuple[Run, ...]:
-        return tuple(Run(output, end_s) for output, end_s in self.ends_s.items())
+        return tuple(Run(output, end_s, self.starts_s.get(output)) for output, end_s in self.ends_s.items())
 
 
 def _pieces_in(holdings: Iterable[Holding]) -> frozenset[tuple[Output, int]]:

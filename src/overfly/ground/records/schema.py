@@ -38,8 +38,6 @@ import math
 import zlib
 from collections.abc import AsyncIterator, Iterable
 
-from msgspec.structs import replace
-
 from overfly.model import codec
 from overfly.model.codec import Extensible
 from overfly.model.fleets.fleet import Fleet
@@ -218,9 +216,9 @@ class LiveJob(Extensible, frozen=True):
         A delivered job shows the attempts that made its product, even if the current plan has replaced them.
         """
         accepted = record.delivery.attempts if record.delivery else {}
-        ends_s = {(run.output.step, run.output.attempt): run.end_s for run in since}
+        runs = {(run.output.step, run.output.attempt): run for run in since}
         used = {
-            old.step: replace(old, reported_end_s=ends_s.get((old.step, old.attempt), old.reported_end_s))
+            old.step: old.as_run(runs.get((old.step, old.attempt)))
             for old in self.replaced
             if accepted.get(old.step) == old.attempt
         }

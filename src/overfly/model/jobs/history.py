@@ -2,6 +2,8 @@
 
 from typing import Literal, get_args
 
+from msgspec.structs import replace
+
 from overfly.model.codec import Extensible, known_fields
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.jobs.job import CAPTURE, PRODUCT, Job, JobRecord, Step
@@ -54,6 +56,11 @@ class PlacedStep(Extensible, frozen=True):
     """These two are as in `FlightNote`."""
     shared_aim: Point | None = None
     """As in `Target`."""
+    reported_start_s: float | None = None
+    """A processing step's start, as its node reported it."""
+
+    def as_run(self, run: Run | None) -> "PlacedStep":
+        return replace(self, reported_end_s=run.end_s, reported_start_s=run.start_s) if run else self
 
 
 class Leg(Extensible, frozen=True):
@@ -115,16 +122,16 @@ class JobHistory(Extensible, frozen=True):
 
 
 def placed_steps(plan: Plan, runs: tuple[Run, ...], fleet: Fleet) -> tuple[PlacedStep, ...]:
-    ends_s = {run.output: run.end_s for run in runs}
+    latest = {run.output: run for run in runs}
     return tuple(
         PlacedStep(
             *(t.output.step, t.output.attempt, t.op, t.node, t.start_s, t.end_s, t.size_mb),
-            reported_end_s=ends_s.get(t.output),
+            reported_end_s=None,
             on_ground=fleet.is_station(t.node),
             title=fleet.titles.get(t.node, ""),
             shared_aim=t.target.shared_aim if t.target else None,
             **known_fields(plan.flight.get(t.output.step, FlightNote())),
-        )
+        ).as_run(latest.get(t.output))
         for t in plan.tasks
     )
 

@@ -16,7 +16,8 @@ def unused_steps(history: JobHistory) -> set[str]:
 
 def span_s(task: PlacedStep) -> tuple[float, float]:
     end_s = task.end_s if task.reported_end_s is None else task.reported_end_s
-    return end_s - (task.end_s - task.start_s), end_s
+    start_s = end_s - (task.end_s - task.start_s) if task.reported_start_s is None else task.reported_start_s
+    return min(start_s, end_s), end_s
 
 
 def time_spent_s(history: JobHistory, arrival_s: float) -> dict[Part, float]:

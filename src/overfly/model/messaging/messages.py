@@ -265,6 +265,8 @@ class Run(Extensible, frozen=True, array_like=True):
 
     output: Output
     end_s: float
+    start_s: float | None = None
+    """A processing step has this, since it may take longer than was planned."""
 
 
 class StepError(Extensible, frozen=True, array_like=True):

@@ -177,6 +177,7 @@ def _check_report(fleet: Fleet, report: Report, now_s: float) -> None:
     for detour in report.detours:
         _check_detour(fleet, detour, now_s)
     check_times(*(run.end_s for run in report.runs))
+    check_times(*(run.start_s for run in report.runs if run.start_s is not None))
     check_times(*(run.end_s for run in report.behind), *(s.arrival_s for s in report.sending), or_never=True)
     check_counts(*(sending.piece for sending in report.sending))
     _check_amounts(*report.oversize_mb.values(), *report.cut_short_s.values())

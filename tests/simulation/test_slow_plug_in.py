@@ -1,4 +1,4 @@
-"""A history has no step's true start, so the time by which a plug-in overruns counts as another cause."""
+"""A history has each step's true start, so the time by which a plug-in overruns counts as processing."""
 
 from importlib.metadata import EntryPoint, EntryPoints
 from pathlib import Path
@@ -8,11 +8,10 @@ import pytest
 from overfly.imaging import imager, registry
 from overfly.imaging.operations import mosaic
 from overfly.simulation.plug_ins import SimulatedPlugIns
-from tests.known_issues.marks import known_issue_with_control, promised
 from tests.simulation.stage import Stage, job
 
 
-@known_issue_with_control("a step is taken to have begun its planned length before its end")
+@pytest.mark.parametrize("is_triggered", [True, False])
 def test_all_of_a_plug_ins_time_counts_as_processing(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_triggered: bool
 ) -> None:
@@ -26,5 +25,4 @@ def test_all_of_a_plug_ins_time_counts_as_processing(
     stage.until("delivered")
     stage.run(60)
     work_s = stage.record("a").spent_s["work"]
-    with promised():
-        assert work_s == pytest.approx(30 + late_s, abs=2)
+    assert work_s == pytest.approx(30 + late_s, abs=2)

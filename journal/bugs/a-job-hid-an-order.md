@@ -8,11 +8,12 @@
 
 **Cause.** Jobs and orders each checked only their own keys, while the commands take the key of either and prefer the job.
 
-**Fix.** The desk refuses a new order under the key of a job that its sender can see, and `overfly order` refuses a new job under the key of such an order.
-Both first look for a repeat, so pairs that already share a key can still be sent again. The desk's own jobs pass neither check.
+**Fix.** The desk refuses a new order under the key of a job that its sender can see, and admission refuses a new job under the key of such an order.
+At first only `overfly order` looked for that order, so a job from a file, from STAPI or from the API could still hide it.
+Both first look for a repeat, so pairs that already share a key can still be sent again.
 
-**Tests.** `tests/desk/test_keys.py`, and `test_a_new_job_is_not_ordered_under_the_key_of_an_order_in_parts`.
+**Tests.** `tests/desk/test_keys.py`, and `tests/simulation/test_shared_keys.py`.
 
-**Cost.** A new order takes one more read, and `overfly order --key` needs a desk even for one job.
+**Cost.** A new order takes one more read. Admission asks for one more key in a read that it already made.
 
-**What is left.** Admission does not read the desk's books, so a job that comes from a file, from STAPI or from the API can still take an order's key. So can one that is sent at the same moment.
+**What is left.** Neither write expects the other's key to be free, so a job and an order that are sent at the same moment can still share one.

@@ -17,7 +17,6 @@ from overfly.model.jobs.job import Delivery, JobRecord
 from overfly.model.jobs.job_format import GEOTIFF
 from overfly.orders.order import Order, Part, StandingOrder
 from overfly.orders.recipes import DEFAULT_TERMS
-from tests.fleets import EXAMPLES
 
 URL, NOW = "http://127.0.0.1:1", datetime(2027, 1, 4, tzinfo=UTC)
 PARTS = tuple(Part(key, "delivered", (0, 0, 1, 1), 1) for key in "abc")
@@ -111,13 +110,3 @@ def test_a_standing_order_is_not_said_never_to_have_been_admitted(pages: Pages, 
     result = overfly(command, "daily")
     assert result.exit_code == 4 and "overfly standing cancel daily" in result.stderr
     assert "never admitted" not in result.stderr and "never admitted" in overfly(command, "other").stderr
-
-
-def test_a_new_job_is_not_ordered_under_the_key_of_an_order_in_parts(pages: Pages) -> None:
-    order = partial(overfly, "order", "mosaic", "--aoi", EXAMPLES / "port.geojson", "--key")
-    pages["/v1/jobs"] = pages["/v1/jobs/a"]
-    result = order("o")
-    assert result.exit_code == 3 and "taken by an order" in result.stderr
-    assert order("free").exit_code == 0
-    pages |= delivered("o")  # The two have shared the key all along, so this is a repeat.
-    assert order("o").exit_code == 0

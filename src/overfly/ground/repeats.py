@@ -15,6 +15,11 @@ def answer_repeat(record: JobRecord, job: Job, who: Principal) -> Answer:
     return Answer(409, reason=f"key: {job.key!r} is taken by a different job; choose another key")
 
 
+def answer_hiding(key: str) -> Answer:
+    """Answer a new job that would hide its sender's order in parts from the commands that take the key of either."""
+    return Answer(409, reason=f"key: {key!r} is taken by an order in parts; choose another key")
+
+
 def answer_cancel(record: JobRecord) -> Answer:
     """Answer a request to cancel a job that has ended: 200 if it was cancelled, and otherwise 409."""
     if record.status == "cancelled":

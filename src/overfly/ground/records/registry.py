@@ -24,10 +24,12 @@ from overfly.ground.records.schema import (
     HISTORY,
     JOB,
     LIVE,
+    ORDER,
     TOMBSTONE,
     UNLOGGED,
     Head,
     LiveJob,
+    OrderHead,
 )
 from overfly.model import codec
 from overfly.model.errors import Unavailable
@@ -44,6 +46,11 @@ class Expired(NamedTuple):
 
     record: JobRecord
     history: JobHistory
+
+
+class KeyUse(NamedTuple):
+    by_job: bool
+    order: OrderHead | None
 
 
 class Registry:
@@ -85,13 +92,13 @@ class Registry:
             found += (self._record_in(key, entry, head) for key, entry in zip(some, latest, strict=True))
         return found
 
-    async def has_key(self, key: str, read: Callable[[list[str]], Awaitable[list[Entry | None]]]) -> bool:
-        """Return whether a job had this key in the snapshot that `read` takes."""
-        head, tombstone, job = await read([HEAD, TOMBSTONE + key, JOB + key])
-        if tombstone or job:
-            return True
-        await self.archive.follow(schema.head_of(head))
-        return self.archive.record(key) is not None
+    async def use_of(self, key: str, read: Callable[[list[str]], Awaitable[list[Entry | None]]]) -> KeyUse:
+        """Return what had this key in the snapshot that `read` takes."""
+        head, tombstone, job, order = await read([HEAD, TOMBSTONE + key, JOB + key, ORDER + key])
+        if not (tombstone or job):
+            await self.archive.follow(schema.head_of(head))
+        by_job = bool(tombstone or job) or self.archive.record(key) is not None
+        return KeyUse(by_job, codec.decode(order.value, OrderHead) if order else None)
 
     async def records_of_plans(self, keys: Sequence[str]) -> list[JobRecord]:
         """Return the records of jobs that have plans. A job that has been archived left a copy beside its plan."""

@@ -28,6 +28,7 @@
     fleet/file   the fleet file that the fleet runs on: see `fleet/file_record.py`.
     pause        why admission is paused, while it is.
     backed-up    the mission time that the latest backup shows.
+    desk/books/order/KEY an order in parts, which the order desks write. Admission reads only its owner.
     trail/...    the audit trail: see `model/calls/audit_log.py`.
 
 The leader changes them only through `writer.py`. Each key must have its family in `families.py`.
@@ -39,6 +40,7 @@ import zlib
 from collections.abc import AsyncIterator, Iterable
 
 from overfly.model import codec
+from overfly.model.calls.backup import DESK
 from overfly.model.codec import Extensible
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.future import Future
@@ -77,6 +79,7 @@ HEAD = "job.archive"
 TOMBSTONE = "job.deleted/"
 NEEDED = "needed/"
 NEEDS = "needs"
+ORDER = f"{DESK}books/order/"
 EXPIRY = "expiry"
 STORE_MARK = "store-mark"
 STORES = "stores"
@@ -279,6 +282,12 @@ def digest_key(number: int) -> str:
 def digests_in(entries: Iterable[tuple[str, bytes]]) -> dict[int, bytes]:
     """Return by number the digest of each segment, of those among these keys and values of the records."""
     return {int(key.removeprefix(DIGEST)): value for key, value in entries if key.startswith(DIGEST)}
+
+
+class OrderHead(Extensible, frozen=True):
+    """What admission needs of an order in parts."""
+
+    owner: str
 
 
 def head_of(entry: Entry | None) -> Head:

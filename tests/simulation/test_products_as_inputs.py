@@ -71,9 +71,31 @@ def test_a_reader_waits_for_an_object_store_that_is_down_and_names_it(tmp_path: 
     assert (figures["delivered"], figures["late"]) == (3, 1)
 
 
+def test_a_reader_of_a_product_that_is_out_of_reach_is_not_admitted(tmp_path: Path) -> None:
+    stage = Reading(tmp_path)
+    stage.run(3 * 3600)
+    stage.isolate(*stage.record("west").delivery.sites, for_s=3000)
+    stage.run(600)
+    refusal = stage.ask(stage.leader(), "submit", "joined", job := reader("west", deadline_s=1800))
+    assert refusal.code == 409 and refusal.may_pass and "no site within reach" in refusal.reason
+    stage.run(3600)
+    assert stage.ask(stage.leader(), "submit", "joined", job).code == 201
+
+
+def test_a_reader_is_admitted_if_a_third_site_has_taken_the_product_over(tmp_path: Path) -> None:
+    stage = Reading(tmp_path)
+    stage.run(3 * 3600)
+    for site in stage.record("west").delivery.sites:
+        stage.strike("dropout", site)
+        stage.run(3 * 3600)
+    assert stage.ask(stage.leader(), "submit", "joined", reader("west", deadline_s=1800)).code == 201
+    stage.run(1800)
+    assert stage.record("joined").status == "delivered"
+
+
 @pytest.mark.parametrize("kind", ["isolate", "pause", "reboot"])
 def test_a_reader_that_waits_for_sites_out_of_reach_names_them(tmp_path: Path, kind: Any) -> None:
-    stage = Reading(tmp_path, reader("west", deadline_s=1800), at_s=ARCHIVED_S)
+    stage = Reading(tmp_path, reader("west", deadline_s=1800, not_before_s=900), at_s=ARCHIVED_S - 900)
     stage.run(ARCHIVED_S - 600)
     holders = stage.record("west").delivery.sites
     if kind == "isolate":

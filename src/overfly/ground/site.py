@@ -158,6 +158,7 @@ class SiteCore(StationCore):
             self.read,
             self._follower,
             SlowAnswers(host, self.membership.first_tries, PATIENCE_WALL_S),
+            self.products,
         )
         make_leader = partial(Leader, parts)
         self._election = Election(

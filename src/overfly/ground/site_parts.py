@@ -10,6 +10,7 @@ from overfly.ground.network.calls import Calls
 from overfly.ground.network.membership import Membership
 from overfly.ground.network.messages import Message
 from overfly.ground.network.slow_answers import SlowAnswers
+from overfly.ground.products.store import ProductStore
 from overfly.ground.records.registry import Registry
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.ports import SiteHost
@@ -29,3 +30,4 @@ class SiteParts(NamedTuple):
     follower: Follower
     reviews: SlowAnswers
     """The answers to changes of the fleet, which outlast a term."""
+    products: ProductStore

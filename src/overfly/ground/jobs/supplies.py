@@ -6,6 +6,7 @@ So it is if the source ends without a product. A source that has only been moved
 as long as the reader gets a new plan that is on time.
 """
 
+import math
 from collections.abc import Iterable, Iterator
 
 from overfly.ground.estimation.fleet_state import FleetState
@@ -74,12 +75,14 @@ class Supplies:
         has_captures = any(task.target for task in live.plan.tasks)
         return not has_captures and any(source.lacks_plan for source in self.late(live))
 
-    def holders_out_of_reach(self, live: LiveJob) -> set[str]:
-        """Return the sites of each delivered product that is overdue at its taker, and whose sites are all down."""
-        now_s, made = self._state.now_s, self._telemetry.made
-        overdue = [it for task, it in self._takings(live) if task.start_s < now_s and task.output not in made]
-        down = self._state.down().keys() if overdue else set()
-        return {site for it in overdue if it.is_delivered and down >= set(it.sites) for site in it.sites}
+    def holders_out_of_reach(self, live: LiveJob, due_by_s: float = math.inf) -> set[str]:
+        """Return the sites of each delivered product that has yet to be taken, and whose sites are all down."""
+        made = self._telemetry.made
+        awaited = [
+            it for task, it in self._takings(live) if task.start_s < due_by_s and task.output not in made
+        ]
+        down = self._state.down().keys() if awaited else set()
+        return {site for it in awaited if it.is_delivered and down >= set(it.sites) for site in it.sites}
 
     def held_up_by_store(self, live: LiveJob) -> list[str]:
         """Return the keys of the sources of which a site says that it waits for the object store."""
@@ -96,7 +99,7 @@ class Supplies:
         It could if the job has captures of its own, or if one of its stations has had a fault since its last plan.
         Sites that are down cost one new plan, with which they are named.
         """
-        holders, latest = self.holders_out_of_reach(live), live.revisions[-1]
+        holders, latest = self.holders_out_of_reach(live, self._state.now_s), live.revisions[-1]
         # This site counts as troubled beside any that it does not hear.
         named = {*holders, self._state.site} if holders and holders.issubset(latest.about) else set()
         return (

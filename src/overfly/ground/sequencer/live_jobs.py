@@ -14,6 +14,7 @@ from functools import partial
 
 from overfly.ground.bugs import Bug
 from overfly.ground.estimation.incidents import IncidentLog
+from overfly.ground.products.store import ProductStore
 from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import LiveJob
 from overfly.ground.records.writer import Deposed, FencedWriter, TokensChanged
@@ -72,6 +73,7 @@ class LiveJobs:
         vacating: Vacating,
         confirmations: Confirmations,
         usage: Usage,
+        products: ProductStore,
     ) -> None:
         self._host, self._state, self._shards, self._writer = host, state, shards, writer
         self._committer, self._confirmations = committer, confirmations
@@ -81,7 +83,7 @@ class LiveJobs:
         """The jobs that have a controller, as they were last written."""
         self.on_new_plan: Callable[[str], None] = lambda _: None
         """This is told of each job whose new plan has been saved."""
-        self.sources = Sources(host, state, shards, registry, writer, committer, self.saved)
+        self.sources = Sources(host, state, shards, registry, writer, committer, self.saved, products)
         self.usage = usage
         self._unfollowed = Unfollowed(host, state, writer, committer, vacating, passes, self.sources)
         self._errors: Counter[str] = Counter()

@@ -140,6 +140,7 @@ class Sequencer:
             vacating,
             confirmations,
             followed.usage,
+            site.products,
         )
         self._overstays = Overstays(state, shards, committer.ledger, jobs.saved)
         self._exchanges = exchanges = Exchanges(host, state, planners, jobs)

@@ -15,6 +15,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from overfly.ground.products.store import ProductStore
 from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import HEAD, NEEDED, NEEDS, LiveJob, head_of, read_all
 from overfly.ground.records.writer import FencedWriter
@@ -56,9 +57,11 @@ class Sources:
         writer: FencedWriter,
         committer: Committer,
         saved: Mapping[str, Saved],
+        products: ProductStore,
     ) -> None:
         self._host, self._state, self._shards, self._registry = host, state, shards, registry
         self._writer, self._committer, self._saved = writer, committer, saved
+        self._products = products
         self._held: dict[str, _Held] = {}
         self._lack_plans: set[str] = set()
         """The jobs whose controllers say that their plans are broken."""
@@ -85,6 +88,9 @@ class Sources:
             return refusal
         if not all(record.ended or key in lives for key, record in records.items()):
             return Refusal(Obstacle.UNPLANNED_SOURCE)
+        for record in records.values():
+            if await self._is_out_of_reach(record):
+                return Refusal(Obstacle.UNREACHABLE_SOURCE)
         try:
             steps = [
                 await self._resolved(it, records[it.job], lives.get(it.job)) if it.op == PRODUCT else it
@@ -95,6 +101,14 @@ class Sources:
         except InputError as error:
             return Refusal(BadInput(str(error)))
         return job
+
+    async def _is_out_of_reach(self, record: JobRecord) -> bool:
+        """A third site or an object store may have a copy, so those are asked if the product's own sites are silent."""
+        membership, delivery = self._state.membership, record.delivery
+        if delivery is None or any(map(membership.hears, delivery.sites)):
+            return False
+        absence = await self._products.absence(record.key, delivery)
+        return absence is not None and not membership.sites_hearing(absence.unreachable)
 
     async def hold(self, job: Job, who: Principal) -> Refusal | None:
         """Hold the sources of a job that `resolve` has passed, and then look at them again.

@@ -61,12 +61,13 @@ class Obstacle(StrEnum):
     PLANNER_FAILED = auto()
     SLOW_HOSTS = auto()
     UNPLANNED_SOURCE = auto()
+    UNREACHABLE_SOURCE = auto()
 
 
 _PASSING = (
     *(Obstacle.SITES, Obstacle.ASSUMED_ENERGY, Obstacle.UNREPORTED_ENERGY, Obstacle.ENERGY_KEPT_AS_SLACK),
     *(Obstacle.OVERLOADED, Obstacle.OVERTAKEN, Obstacle.PLANNED_TOO_LATE, Obstacle.SLOW_HOSTS),
-    Obstacle.UNPLANNED_SOURCE,
+    *(Obstacle.UNPLANNED_SOURCE, Obstacle.UNREACHABLE_SOURCE),
 )
 """The obstacles that pass with time, even in an idle fleet."""
 _OF_THE_JOB = (
@@ -349,6 +350,7 @@ _SENTENCES = {
     Obstacle.TOO_EARLY: f"the daylight or the time window that its captures ask for comes too late; {_WHEN_POSSIBLE}",
     Obstacle.SOURCES: "the jobs whose products it reads are delivered too late for its deadline",
     Obstacle.UNPLANNED_SOURCE: "a job whose product it reads has been set back, and has no new plan yet",
+    Obstacle.UNREACHABLE_SOURCE: "no site within reach has a product that it reads, until its sites are back",
     Obstacle.RESERVE: f"it could meet its deadline only on camera time, processor time {_KEPT}",
     Obstacle.RESERVE_WITH_LINES: (
         f"it could meet its deadline only on camera time, processor time, time on the lines between stations {_KEPT}"

@@ -16,7 +16,7 @@ import faulthandler
 import operator
 from collections.abc import Callable, Collection, Sequence
 from functools import cache, partial
-from typing import Any
+from typing import Any, cast
 
 import msgspec
 from msgspec.structs import replace
@@ -31,6 +31,7 @@ from overfly.imaging.extent import extent_of
 from overfly.imaging.feature_collection import write_collection
 from overfly.imaging.grid import LONGEST_DEG_M, Grid, grid_over, union
 from overfly.imaging.infrared import (
+    WatchedEarth,
     with_blends_unmeasured,
     with_infrared_stated,
     with_lacking,
@@ -203,7 +204,8 @@ class Imager:
             faulthandler.enable()
             inputs = [replace(it, unmeasured=None) if isinstance(it, Raster) else it for it in inputs]
             inputs = [as_ordered_for(cost, it, context) for it in inputs]
-            given = replace(context, keeps_resolution=cost.yields == "detections")
+            earth = WatchedEarth(context.earth)
+            given = replace(context, earth=cast(Earth, earth), keeps_resolution=cost.yields == "detections")
 
             def attempt(read: Sequence[Any]) -> Result:
                 operation = find_operation(call.op)
@@ -217,7 +219,7 @@ class Imager:
                     raise OverflyError(f"the plug-in for {call.op} failed: {what}") from error
                 return check(call.op, result, cost, context, _shots_of(inputs), input_bytes)
 
-            plain = without_stand_in(call.op, attempt, inputs, partial(unload, call.op))
+            plain = without_stand_in(call.op, attempt, inputs, earth, partial(unload, call.op))
             if cost.each_tile and isinstance(plain, Detections):
                 return replace(plain, detector=_detector(self._name_of(call), inputs))
             return as_ordered_of(call.op, plain, context)

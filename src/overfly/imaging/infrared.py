@@ -6,6 +6,7 @@ states which, and each built-in step passes that on. A plug-in cannot, so for it
 """
 
 from collections.abc import Callable, Sequence
+from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
@@ -13,6 +14,7 @@ from numpy.typing import NDArray
 
 from overfly.imaging.camera import Earth
 from overfly.imaging.encoding import encode
+from overfly.imaging.grid import Grid
 from overfly.imaging.operations import Context, masked_by, mosaic
 from overfly.imaging.raster import NEAR_INFRARED, Raster, Result, Words, as_pixels
 from overfly.imaging.stored import with_unmeasured
@@ -24,6 +26,7 @@ _SPECKS_APART = 11
 _MEASURED, _UNMEASURED = 0x01010101, 0xFFFFFFFF
 _Run = Callable[[Sequence[Result]], Result]
 _Plane = NDArray[np.uint8]
+_StandIn = Callable[[int, int], _Plane]
 
 
 def with_infrared_stated(capture: Raster, earth: Earth) -> Raster:
@@ -82,24 +85,47 @@ def with_blends_unmeasured(op: str, result: Raster, inputs: Sequence[Raster], co
     return with_unmeasured(result, is_marked_in(blended.words))
 
 
-def without_stand_in(op: str, run: _Run, inputs: Sequence[Result], rewind: Callable[[], None]) -> Result:
-    """Return what a plug-in makes of `inputs`, or raise `OverflyError` if that depends on a band which they lack.
+class WatchedEarth:
+    """The `Earth` of a plug-in. It notes if `seen` has given a stand-in for near infrared, and can give another."""
+
+    def __init__(self, earth: Earth) -> None:
+        self._earth, self.has_lacked = earth, False
+        self.stand_in: _StandIn | None = None
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._earth, name)
+
+    def seen(self, grid: Grid, time_s: float) -> Words:
+        words = self._earth.seen(grid, time_s)
+        if (lacking := self._earth.lacks_infrared(grid, time_s) & (words != 0)).any():
+            self.has_lacked = True
+            if self.stand_in:
+                np.copyto(
+                    as_pixels(words := words.copy())[..., 3], self.stand_in(*words.shape), where=lacking
+                )
+        return words
+
+
+def without_stand_in(
+    op: str, run: _Run, inputs: Sequence[Result], earth: WatchedEarth, rewind: Callable[[], None]
+) -> Result:
+    """Return what a plug-in makes of `inputs`, or raise `OverflyError` if that depends on a band which is lacking.
 
     Nothing says which bands a plug-in reads. So it then runs again with very different stand-ins, and must agree.
     `rewind` undoes what a run has left behind, such as a count or the state of a random generator.
     """
     result = run(inputs)
-    if not any(isinstance(it, Raster) and infrared_gaps(it) for it in inputs):
+    if not (_have_gaps(inputs) or earth.has_lacked):
         return result
 
     def run_afresh(read: Sequence[Result]) -> Result:
         rewind()
         return run(read)
 
-    if agreed := _if_agreed(result, run, inputs):
+    if agreed := _if_agreed(result, run, inputs, earth):
         return agreed
     if not _is_same(result, run(inputs)):
-        if agreed := _if_agreed(result, run_afresh, inputs):
+        if agreed := _if_agreed(result, run_afresh, inputs, earth):
             return agreed
         if not _is_same(result, run_afresh(inputs)):
             raise OverflyError(
@@ -111,18 +137,31 @@ def without_stand_in(op: str, run: _Run, inputs: Sequence[Result], rewind: Calla
     )
 
 
-def _if_agreed(result: Result, run: _Run, inputs: Sequence[Result]) -> Result | None:
-    """Return `result` if each stand-in gives it too. A fourth band that only passes the stand-in on may differ."""
+def _have_gaps(inputs: Sequence[Result]) -> bool:
+    return any(isinstance(it, Raster) and infrared_gaps(it) for it in inputs)
+
+
+def _if_agreed(result: Result, run: _Run, inputs: Sequence[Result], earth: WatchedEarth) -> Result | None:
+    """Return `result` if each stand-in gives it too.
+
+    A fourth band that only passes the stand-in on may differ, if the shots say where that band is to be emptied.
+    """
     is_same = True
+    is_stated = not earth.has_lacked or all(shot.lacks_infrared for it in inputs for shot in it.shots)
     for stand_in in (_specks, _white, _ramp):
+        earth.stand_in = stand_in
         again = run([_with(stand_in, it) if isinstance(it, Raster) else it for it in inputs])
+        earth.stand_in = None
         if isinstance(result, Raster) and isinstance(again, Raster) and result.measure == NEAR_INFRARED:
             if not np.array_equal(result.pixels[..., :3], again.pixels[..., :3]):
                 return None
             is_same &= np.array_equal(result.pixels, again.pixels)
         elif not _is_same(result, again):
             return None
-    if is_same and isinstance(result, Raster) and result.measure == NEAR_INFRARED and result.has_data.any():
+    if not (is_same or is_stated):
+        return None
+    is_own = is_same and _have_gaps(inputs)
+    if is_own and isinstance(result, Raster) and result.measure == NEAR_INFRARED and result.has_data.any():
         return replace(result, measure="measurement")  # Its fourth band is its own, and must not be emptied.
     return result
 
@@ -131,7 +170,7 @@ def _is_same(one: Result, other: Result) -> bool:
     return encode(one, b"") == encode(other, b"")
 
 
-def _with(stand_in: Callable[[int, int], _Plane], raster: Raster) -> Raster:
+def _with(stand_in: _StandIn, raster: Raster) -> Raster:
     pixels = raster.pixels.copy()
     for box in infrared_gaps(raster):
         pixels[box][..., 3] = stand_in(*raster.words[box].shape) * (raster.words[box] != 0)

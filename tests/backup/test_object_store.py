@@ -96,12 +96,12 @@ def test_an_old_store_is_not_asked_for_what_the_fleet_file_s_has(
     old, asked, save = replace(server.settings, bucket="old"), list[str](), stored._save_from
     monkeypatch.setattr(stored, "_save_from", lambda it, *more: asked.append(it.url) or save(it, *more))
     site(
-        tmp_path / "lost/two",
+        tmp_path / "changing/one",
         recent=[delivered("later")],
         also={STORES: codec.encode(StoreRecord().with_filled(old))},
     )
-    server.objects[name_of("theirs", "later", delivered("later").delivery, 0)] = product_of("later")
-    NewFleet(tmp_path, find_leftovers(disks=[tmp_path / "lost"]))
+    server.objects[name_of(NO_OWNER, "later", delivered("later").delivery, 0)] = product_of("later")
+    NewFleet(tmp_path, find_leftovers(disks=[tmp_path / "changing"]))
     assert asked == [server.settings.url]
 
 

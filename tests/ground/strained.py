@@ -66,14 +66,17 @@ class Cluster:
         slow_share: float = 0,
         lagging: int = 0,
         is_behind: bool = False,
+        deliveries: int | None = None,
     ) -> list[float | str]:
-        """Have `new_jobs` ask after every look, and return who is served."""
+        """Have `new_jobs` ask after every look, and return who is served. At most `deliveries` end before each."""
         state, self.served, self.shard.behind_wall_s = self.state, [], float(is_behind)
         state.slow_share, state.is_too_slow = slow_share, slow_share > POLICY.detection.slow_fleet_share
         for _ in range(int(for_s / LOOK_S)):
             state.now_s = now_s = self.clock.now_s + LOOK_S
             for number in range(SATELLITES):
                 state.stores.add(Telemetry(str(number), 0, now_s, (), (), lags=number < lagging))
+            for key in [key for key, job in self.jobs.items() if job.record.expected_s <= now_s][:deliveries]:
+                del self.jobs[key]
             self.clock.run_until(now_s)
             self.served += ("new" for _ in range(new_jobs) if self.submit(is_urgent=is_urgent))
         return self.served
@@ -83,8 +86,8 @@ class Cluster:
             self.bound.note_turned_away(since_s)
             return False
         key, plan = next(self._keys), SimpleNamespace(uplink_s=self.clock.now_s + begins_in_s)
-        self.jobs[key] = SimpleNamespace(record=SimpleNamespace(ended=False), live=SimpleNamespace(plan=plan))
-        self.clock.at(plan.uplink_s + LIFE_S, lambda: self.jobs.pop(key))
+        record = SimpleNamespace(ended=False, expected_s=plan.uplink_s + LIFE_S)
+        self.jobs[key] = SimpleNamespace(record=record, live=SimpleNamespace(plan=plan))
         self.bound.give_back(key)
         return True
 

@@ -47,13 +47,29 @@ def test_after_a_trouble_the_hosts_get_little_more_than_they_have_borne(trouble:
     assert len(cluster.jobs) > 160
 
 
-def test_the_bound_settles_near_what_a_shard_bears_under_twice_that_load() -> None:
-    cluster, counts = Cluster(), []
-    for _ in range(12 * LIFE_S // LOOK_S):
-        cluster.play(LOOK_S, new_jobs=2, is_behind=len(cluster.jobs) > 160)
+def test_jobs_do_not_pile_up_on_a_shard_that_stops_delivering_beyond_some_number() -> None:
+    cluster, counts, admitted = busy(), [], 0
+    for look in range(looks := 12 * LIFE_S // LOOK_S):
+        is_behind = len(cluster.jobs) > 200
+        deliveries = int(look % 4 == 0) if is_behind else None
+        admitted += len(cluster.play(LOOK_S, new_jobs=3, is_behind=is_behind, deliveries=deliveries))
         counts.append(len(cluster.jobs))
-    settled = counts[len(counts) // 4 :]
-    assert max(settled) < 1.15 * 160 and sum(settled) / len(settled) > 0.9 * 160
+    assert max(counts) < 1.25 * 200 and admitted > 2 * looks / 4
+
+
+def test_ground_control_that_is_behind_but_delivers_keeps_its_rate() -> None:
+    cluster = busy()
+    cluster.play(3 * LIFE_S, new_jobs=2, is_behind=True)
+    assert 160 < len(cluster.play(LIFE_S, new_jobs=2, is_behind=True)) < 2 * 160
+
+
+def test_a_batch_that_the_hosts_turn_out_to_bear_does_not_keep_others_out_until_it_has_drained() -> None:
+    cluster = Cluster()
+    cluster.play(600, new_jobs=25)
+    cluster.play(300, is_behind=True)
+    assert cluster.bound.most < 600
+    cluster.play(LIFE_S - 900 + 120, new_jobs=1)
+    assert cluster.bound.most > 800
 
 
 def test_the_bound_grows_while_the_hosts_keep_up_and_is_halved_if_they_are_too_slow_again() -> None:
@@ -74,8 +90,8 @@ def test_the_bound_only_creeps_while_many_satellites_have_overruns() -> None:
 
 def test_a_strain_that_never_ends_leaves_room_for_a_few_jobs() -> None:
     cluster = busy()
-    cluster.play(8 * LIFE_S, new_jobs=1, is_behind=True)
-    assert len(cluster.play(LIFE_S, new_jobs=1, is_behind=True)) == 10
+    cluster.play(8 * LIFE_S, new_jobs=1, slow_share=0.1, lagging=50)
+    assert 10 <= len(cluster.play(LIFE_S, new_jobs=1, slow_share=0.1, lagging=50)) < 20
 
 
 def test_a_cluster_that_has_drained_fills_at_little_over_the_rate_that_it_has_borne() -> None:
@@ -85,12 +101,13 @@ def test_a_cluster_that_has_drained_fills_at_little_over_the_rate_that_it_has_bo
     assert 1.2 * 40 < len(cluster.play(LIFE_S / 4, new_jobs=100)) < 1.5 * 40
 
 
-def test_the_bound_sinks_while_satellites_lag_and_repairs_take_every_turn() -> None:
+def test_the_bound_sinks_while_satellites_lag_and_repairs_take_every_turn_and_then_returns() -> None:
     cluster = overloaded()
     for due_s in range(9000, 9500):
         cluster.needs_repair(due_s)
     first, second = (len(cluster.play(1200, lagging=50)) for _ in range(2))
     assert second < 0.8 * first
+    assert len(cluster.play(3 * 1200, lagging=30)) > 2.5 * first
 
 
 def test_a_new_leader_keeps_the_bound_and_the_turns_of_repairs() -> None:

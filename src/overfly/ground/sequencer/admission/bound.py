@@ -7,9 +7,9 @@ work that is late makes more work. A cluster cannot slow its clock, so it must h
 |---|---|
 | have not been strained of late | There is none, and the jobs under way are counted as *borne*. |
 | become strained (`strain.py`), or have long had no leader | It begins at a *floor*, a little above what was borne. |
-| keep up, while jobs wait for room | It grows. |
-| lag, but are not strained | It falls back to the floor. |
-| are strained, with no more jobs than the bound | The floor sinks. |
+| keep up | It is at least what they bear, and grows while jobs wait. |
+| lag, but keep to the plans | It falls back to the floor, which creeps up. |
+| fail to keep to the plans, with no more jobs than the bound | The floor sinks, and returns afterwards. |
 | have satellites that are too slow | No new job has room, and repairs come at a trickle. |
 
 A job that ends makes room for the next, so admission follows the deliveries. Jobs that begin together do their work
@@ -38,11 +38,13 @@ _HOUR_S = 3600
 LOOK_S = 15
 """The hosts are looked at, and the jobs counted, no more often than this."""
 SAVE_S = 120
-STEEPEST_FALL, CREEP = -2, 1 / 8
-"""The fastest change of the bound downward, and of its floor upward, as shares of its fastest growth.
+STEEPEST_FALL, CREEP, RETURN = -2, 1 / 8, 2
+"""How often the bound can double in `doubling_s` as it falls, and its floor as that rises and as it returns.
 
-Some hosts have overruns at any load. So the floor rises whatever they say, unless they are strained.
+Some hosts have overruns at any load. So the floor rises whatever they say, unless plans fail.
 """
+OVERDUE_S, OVERDUE_SHARE = 600, 0.2
+"""Ground control fails to follow its jobs once this share of them is so far behind their latest plans."""
 SENIOR_SHARE = 0.75
 """A new job is among the first in line if it has waited this share of the longest wait."""
 
@@ -57,6 +59,8 @@ class _Limits(codec.Extensible):
     """For how long there has been none."""
     most: float = math.inf
     floor: float = 0
+    sound_floor: float = 0
+    """Where the floor began. It soon returns there once the hosts have recovered."""
     life_s: float = _HOUR_S
     """In this time there are as many turns as the bound has jobs."""
     spares_satellites: bool = False
@@ -177,11 +181,8 @@ class Bound:
 
     def _look(self, past_s: float) -> None:
         limits, strain, now_s = self._limits, self._gauge.read(past_s), self._host.now()
-        self._under_way, admitted, self._admitted = (
-            sum(map(self._counts, self._jobs.values())),
-            self._admitted,
-            0,
-        )
+        under_way = list(filter(self._counts, self._jobs.values()))
+        self._under_way, admitted, self._admitted = len(under_way), self._admitted, 0
         is_strained, before = strain.on_satellites or strain.on_ground, (self.most, limits.spares_satellites)
         if is_strained or self._throttle.repairs:
             self._short_s = now_s
@@ -192,7 +193,7 @@ class Bound:
         elif now_s > self._short_s + self._policy.lifted_after_s:
             limits.most, limits.spares_satellites = math.inf, False
         elif self.most < math.inf:
-            self._adapt(strain, past_s)
+            self._adapt(strain, past_s, is_failing=self._is_failing(strain, under_way))
         limits.spares_satellites |= strain.on_satellites
         trickle = self._policy.trickle * self._satellites
         rate = trickle if self._state.is_too_slow else max(trickle, self.most * _HOUR_S / limits.life_s)
@@ -210,26 +211,42 @@ class Bound:
 
     def _begin(self) -> None:
         limits, policy = self._limits, self._policy
-        limits.most = limits.floor = max(self._first, policy.borne_share * limits.borne)
+        limits.most = limits.floor = limits.sound_floor = max(self._first, policy.borne_share * limits.borne)
         borne_rate = limits.borne_rate * min(1, 2 * limits.watched_s / _HOUR_S)
         rate = max(policy.first_rate * self._satellites, policy.borne_share * borne_rate)
         limits.life_s = limits.most * _HOUR_S / rate
         self._short_s = self._too_slow_s = self._host.now()
 
-    def _adapt(self, strain: Strain, past_s: float) -> None:
+    def _is_failing(self, strain: Strain, under_way: list[SavedJob]) -> bool:
+        """Return whether the hosts fail to keep to the plans.
+
+        Ground control works in larger batches when it is behind, and may then deliver more than ever. So that alone
+        is no reason to hold fewer jobs.
+        """
+        if strain.on_satellites or (strain.pressure > STRAINED and self._throttle.repairs):
+            return True
+        due_s = self._host.now() - OVERDUE_S
+        overdue = sum(job.record.expected_s < due_s for job in under_way)
+        return strain.on_ground and overdue > OVERDUE_SHARE * len(under_way)
+
+    def _adapt(self, strain: Strain, past_s: float, *, is_failing: bool) -> None:
         limits, policy, now_s = self._limits, self._policy, self._host.now()
         least, factor = policy.least_share * self._first, 2 ** min(1, past_s / policy.doubling_s)
         if self._state.is_too_slow:
             if now_s > self._too_slow_s + self._state.fleet.policy.detection.slow_span_s:
-                limits.most = limits.floor = max(least, min(limits.floor, limits.most / 2))
+                limits.most = limits.floor = limits.sound_floor = max(
+                    least, min(limits.floor, limits.most / 2)
+                )
             self._too_slow_s = now_s
             return
         is_all_used = now_s <= self._short_s + BURST_S
-        breaks_plans = strain.pressure > STRAINED and self._throttle.repairs
-        if not (strain.on_satellites or strain.on_ground or breaks_plans):
-            limits.floor *= factor ** (CREEP * is_all_used)
+        if not is_failing:
+            is_returning = limits.floor < limits.sound_floor and strain.pressure < STRAINED
+            limits.floor *= factor ** (RETURN if is_returning else CREEP * is_all_used)
         elif self._under_way <= limits.most + self._throttle.burst:
             limits.floor = max(least, limits.floor / factor)
+        if strain.pressure < 1 and not self._throttle.repairs:
+            limits.floor = max(limits.floor, min(limits.borne, self._under_way))
         pace = min(float(is_all_used), max(STEEPEST_FALL, 1 - strain.pressure))
         limits.most = max(limits.floor, limits.most * factor**pace)
 

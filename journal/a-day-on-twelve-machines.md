@@ -85,7 +85,7 @@ Here a satellite counts as slow if its late timers add up to 15% of the time. So
 
 The limit on plans lives in the leader's memory, and a new one admits all that has waited. The first run admitted 305 jobs in the 20 minutes after the last fault, and its shards then fell behind.
 In the third, the limit was in force before each of the last three faults. The three bursts took the jobs under way from 166 to 324, from 280 to 528, and from 491 to 662. The fleet bears about 200.
-Nothing was tried against this. A limit on the jobs under way, which a new leader can read from the records, looks better than one on the rate.
+A limit on the jobs under way, which a new leader can read from the records, looked better than one on the rate. [It has since been built](the-bound.md), and not played on these machines.
 
 ## Wrong guesses
 

@@ -54,7 +54,7 @@ def test_jobs_do_not_pile_up_on_a_shard_that_stops_delivering_beyond_some_number
         deliveries = int(look % 4 == 0) if is_behind else None
         admitted += len(cluster.play(LOOK_S, new_jobs=3, is_behind=is_behind, deliveries=deliveries))
         counts.append(len(cluster.jobs))
-    assert max(counts) < 1.25 * 200 and admitted > 2 * looks / 4
+    assert max(counts) <= POLICY.bound.borne_share * 200 and admitted > looks / 2
 
 
 def test_ground_control_that_is_behind_but_delivers_keeps_its_rate() -> None:

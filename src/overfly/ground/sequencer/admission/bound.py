@@ -67,6 +67,9 @@ class _Limits(codec.Extensible):
     """Whether the satellites have been strained since the bound began. Repairs then take turns, and go first."""
     saved_s: float = -math.inf
 
+    def start_at(self, jobs: float) -> None:
+        self.most = self.floor = self.sound_floor = jobs
+
 
 class Bound:
     def __init__(
@@ -210,8 +213,9 @@ class Bound:
         limits.borne_rate += (admitted * _HOUR_S - limits.borne_rate * past_s) / span_s
 
     def _begin(self) -> None:
+        """A rate that was seen for under half an hour may have been one batch, and counts only in part."""
         limits, policy = self._limits, self._policy
-        limits.most = limits.floor = limits.sound_floor = max(self._first, policy.borne_share * limits.borne)
+        limits.start_at(max(self._first, policy.borne_share * limits.borne))
         borne_rate = limits.borne_rate * min(1, 2 * limits.watched_s / _HOUR_S)
         rate = max(policy.first_rate * self._satellites, policy.borne_share * borne_rate)
         limits.life_s = limits.most * _HOUR_S / rate
@@ -234,9 +238,7 @@ class Bound:
         least, factor = policy.least_share * self._first, 2 ** min(1, past_s / policy.doubling_s)
         if self._state.is_too_slow:
             if now_s > self._too_slow_s + self._state.fleet.policy.detection.slow_span_s:
-                limits.most = limits.floor = limits.sound_floor = max(
-                    least, min(limits.floor, limits.most / 2)
-                )
+                limits.start_at(max(least, min(limits.floor, limits.most / 2)))
             self._too_slow_s = now_s
             return
         is_all_used = now_s <= self._short_s + BURST_S

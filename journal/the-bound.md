@@ -21,7 +21,8 @@ Every figure here is from one run, on a machine whose speed changed by a quarter
 The earlier runs were too short. The leader admits a great many jobs while it has few, and then pays for them: the second run admitted 10 a second, then 1, and then 4 again. Over the whole swing it loses little.
 The third run puts the ceiling at about 4.3, and the fourth keeps that under 1.7 times the load. **The bound has no part in that, since it never began.** The shares already hold new jobs back.
 
-MASS
+After the mass failure of [the shares' command](shares.md), at speed 30 with a handicap of 8, 84% of the demand was answered in minutes 45 to 80. The worst ten of those had 62%, against 41% then.
+The ten minutes that include the leader's kill had 33%. The bound never began there either. The run at three times Kestrel, which gave 24%, was not repeated.
 
 ## The design
 
@@ -31,7 +32,7 @@ MASS
 - Slow satellites begin it, as does a leader or shard whose news waits over half a second for two fifths of the time. So do 15 minutes without a leader, if the cluster was busy.
 - It is written to the records every two minutes.
 - It sinks only while plans fail: when satellites are strained, when they lag and repairs take every turn, or when ground control is behind and a fifth of the jobs are overdue. Afterwards it returns quickly.
-- The sites get no credits beyond its room. In the runs below, 20 tries a second then reached the leader, against 120.
+- The sites get no credits beyond its room. In one pair with slow shards, 20 tries a second then reached the leader, against 120. While it has room, tries for a shard that is behind still come.
 
 It replaces the throttle's own rules for the rate. The throttle now only hands out turns.
 
@@ -50,7 +51,8 @@ It replaces the throttle's own rules for the rate. The throttle now only hands o
 
 | by minute 150 | the most under way | delivered | admitted before minute 100, and not delivered |
 |---|--:|--:|--:|
-SHARDS
+| a handicap of 10, without the bound | 432 | 680 | 118 |
+| the same a few minutes earlier, with the bound | 420 | 715 | 80 |
 | a handicap of 20, without the bound | 383 | 304 | 217 |
 | its pair, with the bound | 213 | 270 | 139 |
 

@@ -24,10 +24,6 @@ from tests.desk.world import World
 CUTS = [Cut((Tile(0.01, 0.01),), (0, 0, 0.1, 0.2), 100)]
 
 
-def quote_of(start_s: float, wait_s: float) -> Quote:
-    return Quote(start_s, math.inf, start_s, start_s + wait_s, 0, ())
-
-
 class MergingWorld(World):
     fleet = replace(World.fleet, pool=PoolPolicy(repeats=1, reuse=0))
 
@@ -48,7 +44,7 @@ class MergingWorld(World):
 
     async def quote(self, job: Job, who: Principal) -> Quote | ErrorBody:
         def dry_run() -> Quote | ErrorBody:
-            return self.refusal_of(job) or quote_of(self.now_s, 3000)
+            return self.refusal_of(job) or Quote(self.now_s, math.inf, self.now_s, self.now_s + 3000, 0, ())
 
         return await self.call(dry_run)
 
@@ -210,19 +206,7 @@ async def test_a_dry_run_counts_the_hold_only_where_others_crowd_its_place_and_t
         fleet.pool, fleet.epoch, orders, Principal(who, "analyst"), fleet.date_of(world.now_s)
     )
     job = job_over([tile], "mosaic", orders[0].terms)
-    assert crowding.hold_s(job, quote_of(world.now_s + later_s, 3000)) == is_held * fleet.pool.hold_s
-
-
-@pytest.mark.parametrize(("own_s", "is_held"), [(3000, False), (9000, True)])
-@played
-async def test_a_dry_run_counts_the_hold_in_a_thin_crowd_only_for_a_slow_part(
-    own_s: float, is_held: bool
-) -> None:
-    world, policy = await crowded(), PoolPolicy(repeats=8)
-    fleet, orders = world.fleet, world.books.all(Order)
-    crowding = Crowding(policy, fleet.epoch, orders, Principal("bob", "analyst"), fleet.date_of(world.now_s))
-    job = job_over(CUTS[0].tiles, "mosaic", orders[0].terms)
-    assert crowding.hold_s(job, quote_of(world.now_s, own_s)) == is_held * policy.hold_s
+    assert crowding.hold_s(job, world.now_s + later_s) == is_held * fleet.pool.hold_s
 
 
 @pytest.mark.parametrize(("left_s", "status"), [(40_000, "delivered"), (-1, "failed")])

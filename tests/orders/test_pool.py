@@ -21,17 +21,17 @@ from overfly.orders.recipes import Terms, job_over
 
 HERE = Tile(23.01, 90.02)
 TERMS = Terms(start="now", min_sun_elevation_deg=None)
-EAGER = PoolPolicy(repeats=2, reuse=0)
 
 
 class Ground:
-    def __init__(self, *, crowd: int = 3, policy: PoolPolicy = EAGER, **terms: object) -> None:
+    def __init__(self, *, crowd: int = 3, reuse: float = 0, **terms: object) -> None:
         self.now_s, self.admits, self.orders = 0.0, True, 0
         self.cells: dict[str, tuple[Job, float]] = {}
         self.cancelled: list[str] = []
         self.own: Forecast | None = Forecast(2000)
         self.cell_s = self.merged_s = 2000.0
         """What the dry runs of an order's own captures, of a cell and of their merging say."""
+        policy = PoolPolicy(repeats=2, reuse=reuse)
         self.pool = Pool(policy, datetime(2027, 1, 4, tzinfo=UTC), self, "ABCDE", {})
         for _ in range(crowd):
             assert self.order(**terms) == []
@@ -97,38 +97,11 @@ def test_the_cells_of_one_place_go_to_the_same_sites_and_another_place_gets_othe
 def test_a_crowd_gets_cells_only_if_more_orders_will_come_before_their_start(
     gap_s: float, shares: bool
 ) -> None:
-    ground, dawn_s, cells = Ground(crowd=0, policy=PoolPolicy(repeats=2)), 30_000, []
+    ground, dawn_s, cells = Ground(crowd=0, reuse=PoolPolicy().reuse), 30_000, []
     for number in range(8):
         ground.now_s = number * gap_s
         cells = ground.order(not_before_s=dawn_s - ground.now_s)
     assert bool(cells) == shares
-
-
-def shared_of(own: Forecast, *, gap_s: float, dawn_s: float = 0) -> int:
-    """Return how many of twelve orders for one tile share by default. `own` counts from each one's start."""
-    ground, shared = Ground(crowd=0, policy=PoolPolicy()), 0
-    for number in range(12):
-        ground.now_s = number * gap_s
-        start_s = max(ground.now_s, dawn_s)
-        ground.own = own._replace(expected_s=start_s + own.expected_s)
-        shared += bool(ground.order(not_before_s=start_s - ground.now_s))
-    return shared
-
-
-@pytest.mark.parametrize(("own_s", "shared"), [(3000, 0), (9000, 6), (math.inf, 6)])
-def test_a_thin_crowd_shares_only_if_its_own_captures_would_be_slow_or_refused(
-    own_s: float, shared: int
-) -> None:
-    assert shared_of(Forecast(own_s), gap_s=240) == shared
-
-
-@pytest.mark.parametrize(("gap_s", "shared"), [(1200, 6), (2400, 0)])
-def test_slow_orders_for_dawn_share_only_if_many_more_are_to_come(gap_s: float, shared: int) -> None:
-    assert shared_of(Forecast(9000), gap_s=gap_s, dawn_s=30_000) == shared
-
-
-def test_an_order_that_a_limit_keeps_out_books_no_cells_for_being_slow() -> None:
-    assert shared_of(Forecast(limit="fair_share"), gap_s=240) == 0
 
 
 def test_orders_that_do_not_overlap_have_their_own_captures() -> None:

@@ -13,12 +13,11 @@ from functools import cache
 from overfly.desk.progress import LONGEST_WAIT, terms_of
 from overfly.imaging.grid import lon_stretch, wrap_lon
 from overfly.model.calls.principal import Principal
-from overfly.model.jobs.job import Job, Quote
+from overfly.model.jobs.job import Job
 from overfly.model.policy import PoolPolicy
 from overfly.orbits.light import start_of
 from overfly.orders.areas import Tile
 from overfly.orders.cells import PITCH_DEG, Cell, shape_of
-from overfly.orders.crowds import least_repeats, would_be_slow
 from overfly.orders.order import Order, Part
 from overfly.orders.recipes import Terms, job_over
 
@@ -43,18 +42,17 @@ class Crowding:
                 for middle, tiles in map(_middle_and_tiles, order.parts):
                     self._parts[Cell.at(middle.lat, middle.lon)].append((order.key, middle, tiles))
 
-    def hold_s(self, job: Job, own: Quote) -> float:
-        """Return how much later a part may arrive than with its own captures, whose dry run is `own`."""
+    def hold_s(self, job: Job, start_s: float) -> float:
+        """Return how much later than with its own captures a part may arrive, which is to start at `start_s`."""
         if (shape := shape_of(job)) is None:
             return 0
         policy, first, tiles = self._policy, shape.captures[0], Counter[str]()
         for cell in Cell.at(first.lat, first.lon).around(policy.reach_cells + 2):
             for key, middle, count in self._parts.get(cell, ()):
-                if abs(self._start_s(key, middle) - own.start_s) <= policy.span_s + policy.hold_s:
+                if abs(self._start_s(key, middle) - start_s) <= policy.span_s + policy.hold_s:
                     tiles[key] += count
         repeats = tiles.total() - max(tiles.values(), default=0)
-        least = least_repeats(policy, is_slow=would_be_slow(own.start_s, own.expected_s))
-        return policy.hold_s if repeats >= least else 0
+        return policy.hold_s if repeats >= max(1, policy.repeats) else 0
 
     def _start_of(self, key: str, tile: Tile) -> float:
         """A part that waits is tried again and again, and so belongs to the crowd of the present."""

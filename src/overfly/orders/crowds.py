@@ -10,7 +10,6 @@ from overfly.orders.cells import Cell, Shape
 
 _FORESIGHT = 4
 """A pace is taken to last for no more than this many times as long as it has been seen."""
-_SLOW_S = 5400
 
 
 class Wish(NamedTuple):
@@ -73,24 +72,6 @@ class Crowds:
             if it.terms == wish.terms and it.key != wish.key and (it.is_urgent or not only_urgent)
             if is_about(it.tile_mb, wish.tile_mb) and (it.customer is None or it.customer != wish.customer)
         ]
-
-
-def would_be_slow(start_s: float, expected_s: float) -> bool:
-    """Return whether an order is *slow*. Its own captures would arrive at `expected_s`, or at infinity if refused."""
-    return expected_s > start_s + _SLOW_S
-
-
-def least_repeats(policy: PoolPolicy, *, is_slow: bool) -> float:
-    """Return how many repeats make a crowd for which new cells are worth booking."""
-    return policy.repeats / 4 if is_slow else policy.repeats
-
-
-def least_reuse(policy: PoolPolicy, *, is_slow: bool, starts_soon: bool) -> float:
-    """Return how many tiles each new cell must stand for. By default that is one for a slow order, to break even.
-
-    One that starts hours from now needs more, since the pace of the orders may not last until then.
-    """
-    return policy.reuse / (5 if starts_soon else 2) if is_slow else policy.reuse
 
 
 def is_about(one_mb: float, other_mb: float) -> bool:

@@ -4,9 +4,6 @@ An order shares if it needs fewer new cells than it has tiles. It also does if i
 repeat each other's ground, and they come so fast that its new cells will be used again. So a lone order never shares,
 and no rule knows of later orders.
 
-Cells cost time on the lines and the ground's processors, so they must save many captures while the cameras have time.
-For a *slow* order, whose own captures would wait long or be refused, they need only save some.
-
 A cell serves only orders that start no later than it does, so that it is captured after each one's start whatever
 becomes of its plan. That is why a new cell is held for a while: the orders that come meanwhile share it.
 
@@ -46,7 +43,7 @@ from overfly.orders.cells import (
     merging_steps,
     shape_of,
 )
-from overfly.orders.crowds import Crowds, Wish, is_about, least_repeats, least_reuse, would_be_slow
+from overfly.orders.crowds import Crowds, Wish, is_about
 
 _KEPT_S = 2 * 86_400
 """An order that is not released so long after its deadline is forgotten, and its cells are left alone."""
@@ -147,7 +144,7 @@ class Pool:
     def may_share(self, order: Job, now_s: float, who: Principal) -> bool:
         """Return whether `job_for` would have anything to ask of ground control just now."""
         asked = self._wish_of(order, now_s, now_s, who)
-        return bool(asked and self._choose(order, *asked, is_slow=True))
+        return bool(asked and self._choose(order, *asked))
 
     async def job_for(
         self, order: Job, placed_s: float, now_s: float, who: Principal = FIRST_OPERATOR
@@ -190,15 +187,11 @@ class Pool:
 
         An owner who is over a fair share may still use the cells that others have booked.
         """
-        if (choice := self._choose(order, shape, wish, is_slow=True)) is None:
+        if (choice := self._choose(order, shape, wish)) is None:
             return math.inf
         more_mb = choice.captured_mb - sum(capture.size_mb for capture in shape.captures)
         own = await self._jobs.dry_run(order, _with_less_quota(who, more_mb))
-        if own is None:
-            return math.inf
-        is_slow = would_be_slow(wish.start_s, own.expected_s)
-        choice = self._choose(order, shape, wish, is_slow=is_slow)
-        if choice is None or (own.limit and (choice.new or own.limit != "fair_share")):
+        if own is None or (own.limit and (choice.new or own.limit != "fair_share")):
             return math.inf
         by_s = own.expected_s + self._policy.hold_s
         # One new cell stands for all. The others may come a little later, and must then be merged.
@@ -206,7 +199,7 @@ class Pool:
         if choice.new and not await self._arrives(choice.job_of(choice.new[0], order.key), POOL, first_by_s):
             return math.inf
         # Other orders may have booked or released cells meanwhile.
-        if (choice := self._choose(order, shape, wish, is_slow=is_slow)) and not (own.limit and choice.new):
+        if (choice := self._choose(order, shape, wish)) and not (own.limit and choice.new):
             self._share(order, shape, wish, choice)
         return by_s
 
@@ -234,14 +227,13 @@ class Pool:
             if key in self._shares and self._shares[key].kept_until_s < now_s:
                 del self._shares[key]
 
-    def _choose(self, order: Job, shape: Shape, wish: Wish, *, is_slow: bool) -> _Choice | None:
+    def _choose(self, order: Job, shape: Shape, wish: Wish) -> _Choice | None:
         """Return the cells that would serve an order, or None if it is to have captures of its own."""
         policy, now_s = self._policy, wish.placed_s
         hold_s = min(policy.hold_s - self._merging_s, policy.hold_share * order.deadline_s)
         cells_start_s = max(wish.start_s + min(policy.lead_s, hold_s), now_s + hold_s)
-        starts_soon = wish.start_s < now_s + hold_s
         # Routine orders must not hold up an urgent one that could be captured at once.
-        only_urgent = wish.is_urgent and starts_soon
+        only_urgent = wish.is_urgent and wish.start_s < now_s + hold_s
         crowd = self._crowds.around(wish, shape, only_urgent=only_urgent)
         if (
             not crowd.repeats
@@ -263,11 +255,10 @@ class Pool:
 
         found = {cell: next(filter(serves, self._open.get(cell, ())), None) for cell in outlines}
         new, tiles = [cell for cell, booking in found.items() if booking is None], len(shape.captures)
-        reuse = least_reuse(policy, is_slow=is_slow, starts_soon=starts_soon)
         if len(new) >= tiles and (
-            crowd.repeats < least_repeats(policy, is_slow=is_slow)
+            crowd.repeats < policy.repeats
             or tiles + self._crowds.to_come(wish, new, cells_start_s - now_s, only_urgent=only_urgent)
-            < reuse * len(new)
+            < policy.reuse * len(new)
         ):
             return None
         offer = wish._replace(start_s=cells_start_s, tile_mb=_rounded_up(crowd.tile_mb))

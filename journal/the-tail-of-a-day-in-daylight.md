@@ -27,7 +27,7 @@ At `295d0056`, 55 of the 426 were refused and one failed. With the rule, 11 were
 | by the first plan | 186 | 202 | 139 | 175 | 186 | 164 |
 | orders over 30 minutes later than that | 88 | 18 | 45 | 111 | 6 | 106 |
 
-So three quarters of the time pass before the capture that counts. The row for later plans is mostly the cameras' queue too, since a job that is called forward has waited there.
+So at `295d0056`, the waits for a camera and for a later plan are four fifths of the time. Much of the second is probably the cameras' queue too, since a job that is called forward has waited there.
 
 ## The rule
 
@@ -80,13 +80,14 @@ The slices are a morning in Africa (696 orders), a dawn and day in America (830)
 | the rule, but five tiles for a later start | | 50; 1 | 29; 0 |
 | the rule with 3 tiles for a later start, slow from 60 minutes, and a crowd of two hours | 10; 0 | 22; 0 | 30; 0 |
 
-**The wrong guess** was that a slice's dawn stands for the day's. On paper the rule cost the second dawn two orders. In the whole day it cost 115, of which 42 were slow by their first plans.
+**The wrong guess** was that a slice's dawn stands for the day's. On paper the rule cost the second dawn two orders. In the whole day it cost 115, and 42 more were over 180 by their first plans.
 A slice has the sites' lines and processors to itself, while in the day all the dawns of Africa and Asia share them.
 
 ## What stands in the way
 
 - **The second dawn needs less sharing than the first.** With the rule, shared orders among the slowest wait 67 minutes for lines and merging, in place of 43. The better of the two runs in each span would have 362 orders over 180.
-  That is a sum and no result. A rule that also asks how full the lines are might come near it. The rule for later starts was played only on paper with five tiles, and there it lost 19 orders in America.
+  That is a sum and no result. A rule that also asks how full the lines are might come near it.
+  Five tiles for later starts lost 19 orders in America on paper. A simulation with the rule for early starts alone was stopped at hour 11, when 38 orders of the first 12 hours were over 180 or planned so.
 - **A lost cell goes to the end of the cameras' queue, with all its orders.** At one dawn, two cells held up 26 orders by about 100 minutes. A cell moves no other job, however many orders read it.
   Of the 51 slowest shared orders, 45 were set back by over half an hour.
 - **One order in eight cannot share,** since it has two mosaics. Those are 73 of the 370 slowest that were delivered.

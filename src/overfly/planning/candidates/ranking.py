@@ -29,6 +29,10 @@ class Candidate(NamedTuple):
     gathered_s: int
     """The time by which all inputs have reached the aggregator."""
     delivery_s: int
+    branches_cost: float = 0
+    """The part of the score that is the cost of making all inputs and bringing them there."""
+    rest_cost: float = 0
+    """The part that is the cost of the merge stage and the downlink."""
 
 
 def rank(tier: Tier, work: Work, estimates: Estimates) -> list[Candidate]:
@@ -68,6 +72,7 @@ def _with_merge_and_downlink(tier: Tier, work: Work, gathered_s: Ints, costs: Fl
     problem, graph, objective, policy = tier.problem, work.graph, tier.objective, tier.problem.policy.search
     new_inputs = (step for branch in work.branches if branch.steps_left is None for step in branch.outputs)
     merge = Load(graph.slots_s(work.merge), graph.size_mb([*new_inputs, *work.merge]))
+    branches_costs = costs.tolist()
     done_s, scores = estimate_merge(*tier.context, gathered_s, costs, merge, tier.limit_s, tier.shortages)
     if work.old_aggregator is not None:
         scores[work.old_aggregator] = -np.inf
@@ -84,7 +89,8 @@ def _with_merge_and_downlink(tier: Tier, work: Work, gathered_s: Ints, costs: Fl
         if down_s < NEVER:
             score = latency_cost(objective, down_s) + costs[node] + objective.link * air_s + paid
             score += 0 if problem.stations.is_site[node] else second_copy
-            candidates.append(Candidate(score, node, int(gathered_s[node]), down_s))
+            rest_cost = score - latency_cost(objective, down_s) - branches_costs[node]
+            candidates.append(Candidate(score, node, int(gathered_s[node]), down_s, branches_costs[node], rest_cost))
     if len(nodes) and not candidates:
         tier.blame_descent(nodes[:1], done_s[nodes[:1]], batches_mb)
     return candidates

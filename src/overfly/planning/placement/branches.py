@@ -33,6 +33,8 @@ _TOLERANCE_S = 40
 """An option that turns out worse than the next in the queue by less than this is kept."""
 _ESTIMATE_ERROR_S = 120
 """A schedule is taken to deliver at most this much sooner than its estimate."""
+_SURE_REST = 0.5
+"""The merge stage and the downlink are taken to cost at least this share of their estimate."""
 _EARLY_FLIGHTS = 8
 
 
@@ -86,7 +88,7 @@ class BranchPlacer:
         """Schedule every branch as far as the candidate aggregator, leaving those in `kept` as they are.
 
         Each option's score gets a random handicap of up to `noise_s`. Return None if a branch does not fit, or as soon
-        as the plan's score cannot be under `to_beat`. The caller must then undo what was added.
+        as the plan's score will hardly be under `to_beat`. The caller must then undo what was added.
         """
         draft, aggregator, placed = self._draft, candidate.aggregator, list(kept)
         gathered_s = max([candidate.gathered_s - _TOLERANCE_S, *(branch.arrival_s for branch in kept)])
@@ -133,7 +135,7 @@ class BranchPlacer:
                 placed.append(PlacedBranch(option, index, arrival_s, draft.since(mark)))
                 left[option.group].remove(index)
                 uses[number], gathered_s = uses[number] + 1, max(gathered_s, arrival_s)
-                if self._least_score(candidate, gathered_s + rest_s) >= to_beat:
+                if self._least_score(candidate, gathered_s + rest_s, 1 - len(placed) / wanted) >= to_beat:
                     return None
                 heapq.heappush(queue, (max(estimate_s(number), score_s), number, -1))
                 mark = draft.mark()
@@ -172,9 +174,14 @@ class BranchPlacer:
         """Return the least time that `aggregator` needs once the last tile has arrived."""
         return self._shortest_merge_s(self._tier.problem.speedup(aggregator))
 
-    def _least_score(self, candidate: Candidate, merged_s: int) -> float:
-        """Return the lowest score that the plan can still have, if its tiles are merged at `merged_s` or later."""
-        return self._draft.cost + self._latency_cost(max(merged_s, candidate.delivery_s - _ESTIMATE_ERROR_S))
+    def _least_score(self, candidate: Candidate, merged_s: int, share_left: float) -> float:
+        """Return the lowest score that the plan is still likely to have, with this share of its branches yet to place.
+
+        Those cost no less than their estimate, as a rule, since that ignores that they compete.
+        """
+        coming = max(0, share_left * candidate.branches_cost + _SURE_REST * candidate.rest_cost)
+        delivery_s = max(merged_s, candidate.delivery_s - _ESTIMATE_ERROR_S)
+        return self._draft.cost + coming + self._latency_cost(delivery_s)
 
     def _gather_by_s(self, candidate: Candidate, spare: float, rest_s: int) -> int:
         """Return the time after which no tile may arrive, if the plan may cost `spare` more than its estimate."""

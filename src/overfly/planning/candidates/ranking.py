@@ -90,7 +90,9 @@ def _with_merge_and_downlink(tier: Tier, work: Work, gathered_s: Ints, costs: Fl
             score = latency_cost(objective, down_s) + costs[node] + objective.link * air_s + paid
             score += 0 if problem.stations.is_site[node] else second_copy
             rest_cost = score - latency_cost(objective, down_s) - branches_costs[node]
-            candidates.append(Candidate(score, node, int(gathered_s[node]), down_s, branches_costs[node], rest_cost))
+            candidates.append(
+                Candidate(score, node, int(gathered_s[node]), down_s, branches_costs[node], rest_cost)
+            )
     if len(nodes) and not candidates:
         tier.blame_descent(nodes[:1], done_s[nodes[:1]], batches_mb)
     return candidates

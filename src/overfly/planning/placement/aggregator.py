@@ -7,7 +7,8 @@ The search ends with the first schedule that is *enough*, where more of it would
 
 - A lost plan is *mended*. Its aggregator is tried first, and a schedule is enough if it delivers about as soon.
 - Any schedule is enough if even the estimates, which ignore that tiles compete for links, promise nothing of use.
-  Nor is a schedule improved that is further from being of use than one round could bring it.
+  While the best schedule is of no use, no aggregator is tried that promises none. Nor is a schedule improved that is
+  further from being of use than one round could bring it.
 """
 
 import math
@@ -16,7 +17,7 @@ from typing import NamedTuple
 
 from overfly.planning.candidates.arrivals import Estimates
 from overfly.planning.candidates.ranking import Candidate
-from overfly.planning.placement.branches import BranchPlacer, PlacedBranch
+from overfly.planning.placement.branches import ESTIMATE_ERROR_S, BranchPlacer, PlacedBranch
 from overfly.planning.placement.delivery import deliver
 from overfly.planning.placement.draft import Additions, Draft
 from overfly.planning.placement.storage import reserve_storage
@@ -100,6 +101,9 @@ class ScheduleSearch:
             is_enough = tried >= self._tier.effort * policy.trials or estimate > best + _ERROR_S / weight
             if found and is_enough and candidate.aggregator != self._work.old_aggregator:
                 break
+            soonest_s = candidate.delivery_s - ESTIMATE_ERROR_S
+            if found and min(found[0].delivery_s, soonest_s) >= self._draft.problem.to_beat_s:
+                continue
             if schedule := self._schedule(candidate, best + _FINALIST_S / weight):
                 found = sorted([*found, schedule], key=_score)
                 if found[0].delivery_s <= self._enough_s:

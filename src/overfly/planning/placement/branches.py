@@ -31,7 +31,7 @@ _EARLINESS = 0.5
 """While the aggregator waits for other tiles anyway, a tile's time counts only by this share."""
 _TOLERANCE_S = 40
 """An option that turns out worse than the next in the queue by less than this is kept."""
-_ESTIMATE_ERROR_S = 120
+ESTIMATE_ERROR_S = 120
 """A schedule is taken to deliver at most this much sooner than its estimate."""
 _SURE_REST = 0.5
 """The merge stage and the downlink are taken to cost at least this share of their estimate."""
@@ -180,7 +180,7 @@ class BranchPlacer:
         Those cost no less than their estimate, as a rule, since that ignores that they compete.
         """
         coming = max(0, share_left * candidate.branches_cost + _SURE_REST * candidate.rest_cost)
-        delivery_s = max(merged_s, candidate.delivery_s - _ESTIMATE_ERROR_S)
+        delivery_s = max(merged_s, candidate.delivery_s - ESTIMATE_ERROR_S)
         return self._draft.cost + coming + self._latency_cost(delivery_s)
 
     def _gather_by_s(self, candidate: Candidate, spare: float, rest_s: int) -> int:

@@ -29,6 +29,8 @@ _ERROR_S = 400
 """An aggregator is tried only if its estimate is within this many seconds of latency of the best schedule so far."""
 _MENDING_S = 45
 """A mended plan may deliver this much later than the one that was lost."""
+_IDLE_TRIALS, _IDLE_ROUNDS = 7, 10
+"""The quick tier ends its trials, and then its rounds, once so many in a row have found no better schedule."""
 _FINALISTS = 3
 """This many of the best schedules share the first half of the rounds of improvement. The winner gets the rest."""
 _FINALIST_S = 100
@@ -62,6 +64,7 @@ class ScheduleSearch:
         self._placer = BranchPlacer(draft, work, estimates)
         self._enough_s = -math.inf
         """A schedule that delivers by then ends the search."""
+        self._best_score, self._idle_rounds = math.inf, 0
 
     def best(self, candidates: list[Candidate]) -> Schedule | None:
         """Return the schedule with the lowest score, or None if none fits for any of `candidates`."""
@@ -78,6 +81,7 @@ class ScheduleSearch:
             candidates = sorted(candidates, key=lambda candidate: candidate.aggregator != first)
         if not (finalists := self._try_aggregators(candidates)):
             return None
+        self._best_score = finalists[0].score
         # A quick job has nothing to gain from more search, and a small one has little to rearrange.
         size = min(1, (len(self._work.branches) - 1) / 8)
         rounds = self._policy.search.rounds * size * max(0, self._tier.effort - 1)
@@ -95,10 +99,12 @@ class ScheduleSearch:
         """Schedule the job for each of the most promising candidates, and return the finalists, best first."""
         policy, weight = self._policy.search, self._tier.weight
         found: list[Schedule] = []
+        won_at = 0
         for tried, candidate in enumerate(candidates):
             best = found[0].score if found else math.inf
             estimate = candidate.score + self._gathering_cost(candidate.gathered_s)
             is_enough = tried >= self._tier.effort * policy.trials or estimate > best + _ERROR_S / weight
+            is_enough |= tried - won_at > _IDLE_TRIALS and not self._tier.is_thorough
             if found and is_enough and candidate.aggregator != self._work.old_aggregator:
                 break
             soonest_s = candidate.delivery_s - ESTIMATE_ERROR_S
@@ -106,6 +112,7 @@ class ScheduleSearch:
                 continue
             if schedule := self._schedule(candidate, best + _FINALIST_S / weight):
                 found = sorted([*found, schedule], key=_score)
+                won_at = tried if found[0] is schedule else won_at
                 if found[0].delivery_s <= self._enough_s:
                     return found[:1]
         return [s for s in found[:_FINALISTS] if s.score < found[0].score + _FINALIST_S / weight]
@@ -115,10 +122,14 @@ class ScheduleSearch:
         for _ in range(rounds):
             if not self._enough_s < best.delivery_s < self._draft.problem.to_beat_s + _SOONER_S:
                 break
+            if self._idle_rounds >= _IDLE_ROUNDS and not self._tier.is_thorough:
+                break
             by_s = best.gathered_s - int(random.uniform(-0.25, 1) * _SOONER_S)
             candidate = Candidate(best.score, best.aggregator, by_s, best.delivery_s - _SOONER_S // 2)
             kept = self._to_keep(best.branches, by_s)
             best = self._schedule(candidate, best.score, kept, random.random() * _NOISE_S) or best
+            self._idle_rounds = 0 if best.score < self._best_score else self._idle_rounds + 1
+            self._best_score = min(self._best_score, best.score)
         return best
 
     def _to_keep(self, branches: list[PlacedBranch], by_s: int) -> list[PlacedBranch]:

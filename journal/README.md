@@ -37,6 +37,8 @@ A page is *current* if its decision or finding still stands, *replaced* if a lat
 | [a change that CI refused](a-change-that-ci-refused.md) | which of it was kept, and the commit that has the rest | current |
 | [subfolders and typed events](subfolders-and-typed-events.md) | folders by subject, and a type for each line of the log | current |
 | [where the time goes](where-the-time-goes.md) | the main job by process, phase and call, beside its limit | current |
+| [the leader by duty](the-leader-by-duty.md) | what the busiest thread does, what was moved out of it, and what stands between it and speed 240 | current |
+| [what a shard spends](what-a-shard-spends.md), [cold caches](cold-caches.md) | the processor time of shards and of satellites, and what lost | current |
 | [what is left in the sequencer](what-is-left-in-the-sequencer.md) | its messages for each job, and why plans as bytes and joined telecommands were not built | current |
 | [loans on fifty seeds](loans-on-fifty-seeds.md) | loans of storage against taking booked room | current |
 | [timeouts](timeouts.md) | fifteen wall times, and their order | current |
@@ -62,6 +64,7 @@ A page is *current* if its decision or finding still stands, *replaced* if a lat
 | [round trips](round-trips.md) | etcd's leader, the roll call, the witness and the tokens at real distances; work taken off the leader | current |
 | [slow answers](slow-answers.md) | work that belongs to a question, and not to one try | current |
 | [when a source is needed](when-a-source-is-needed.md), [asking before booking](asking-before-booking.md) | a source's times follow from its readers; the pool checks before it admits a cell | current |
+| [the bound](the-bound.md) | how many jobs a cluster takes after a trouble, and what happens past its ceiling | current |
 | [credits](credits.md) | why a crowd made admission collapse; keeping jobs off satellites that are too slow | current |
 | [admission with one owner](admission-with-one-owner.md) | admitting at the sequencer alone; who goes first in a crowd | current |
 | [following the ledger](following-the-ledger.md) | where the pause at a change of leader goes; sites and planners that follow; idle chatter | current |
@@ -79,6 +82,7 @@ A page is *current* if its decision or finding still stands, *replaced* if a lat
 | **In orbit** | | |
 | [custody](custody.md) | two holders, without receipts that travel; one owner for copies; a relay's trail | current |
 | [pieces by real bytes](pieces-by-real-bytes.md), [signed outputs](signed-outputs.md) | outputs that outgrow their plans; proving who made a piece | current |
+| [outputs that lose every copy](outputs-that-lose-every-copy.md), [tokens in the clear](tokens-in-the-clear.md) | two open risks, and the options that were weighed | current |
 | [late is not lost](late-is-not-lost.md), [a day on twelve machines](a-day-on-twelve-machines.md) | why the satellites' hosts stayed overloaded, what cured that on one machine, and what is left at full size | current |
 | [lone pieces](lone-pieces.md) | lending unbooked storage for a second copy | current |
 | [lone pieces on the ground](lone-on-the-ground.md) | confirming copies between stations; one sync for many pieces; deletes that came back | current |

@@ -111,3 +111,31 @@ They collapsed after the first faults, which the first run bore at a p95 of 78 m
 ## The same day with a bound
 
 The question: do the bound on jobs under way, cheaper shards and cheaper satellites bring the same day, with the same faults, to no failed job, 2% refused and a p95 under 180 minutes?
+
+**They do not.** `58050444` played it once, and was stopped at T+16:09. A first start was void, since a stale file of ours in a bundle kept the hosts from starting.
+The clocks were within 0.8 ms of each other throughout, by chrony's log. Other tenants took 1 to 6% of the machines' time, and up to 15% of one site's for seconds.
+
+| | sent | under way | refused | failed | p95 so far, min |
+|---|--:|--:|--:|--:|--:|
+| T+07:47, two hours after the last fault | 2,045 | | 0 | 0 | 68.7 |
+| T+11:47 | | 570 | 21 | 0 | |
+| T+14:29 | 4,406 | 272 | 653 | 0 | 118.6 |
+| T+16:09 | 5,282 | 208 | 1,529 | 2 | 137.3 |
+
+**The fleet now bears all four faults. It then collapses at the day's peak, with no fault.** These are the satellites' and stations' own events, for each mission hour.
+
+| hour | 6 | 8 | 9 | 10 | 11 | 12 | 13 | 14 | 15 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| overruns | 2,184 | 5,715 | 11,050 | 18,134 | 24,172 | 20,168 | 16,564 | 14,866 | 3,892 |
+| captures | 2,209 | 2,498 | 3,028 | 3,243 | 2,900 | 756 | 363 | 165 | 78 |
+| pieces stored | 20,210 | 33,574 | 45,230 | 62,462 | 64,575 | 52,073 | 34,778 | 26,226 | 14,557 |
+| spares declined | 0 | 2 | 2 | 5 | 48 | 522 | 895 | 213 | 13 |
+
+Three things stand out, and none is proved to be the cause.
+
+- The overruns doubled each hour from hour 8, and admission went on until hour 11. So the bound came some three hours late.
+- In hours 13 and 14 the satellites stored 96 and 159 pieces for each capture, against 9 in hour 6. Copies kept the hosts busy when almost nothing new was made.
+- At the end, each satellites' host had a task waiting for a core 53 to 72% of the time, and for its disk 28 to 42%, though its cores were about half idle. One shard used 79% of a core and the other 65%.
+  The leader made 61 repairs in the last hour, for over 200 jobs, and a job that was then delivered had needed 14 attempts at most of its steps.
+
+The leader's earlier events had gone to the archive, which we did not fetch. So this run does not show when the bound began, or why those plans broke.

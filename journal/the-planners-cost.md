@@ -25,7 +25,7 @@ About 7% went to working out the types of nested tuples at each call from Python
 
 Every answer had the same digest, so no wait changes. `lean_kernel` uses numba's option `_nrt`, which has no public name. If numba drops it, compiling fails, and nothing is wrong silently.
 
-## What changes plans, and is not in
+## What changes plans
 
 The gains are shares of what is left. The delay is the mean change in planned delivery for the same request on the same ledger.
 
@@ -40,8 +40,17 @@ The gains are shares of what is left. The delay is the mean change in planned de
 I had expected most from stopping at a plan that is quick enough. But quick jobs already get little search, and first plans are only two fifths of the cost.
 
 With the first two rules, one simulated p95 went from 63.0 to 61.5 minutes on the public map, and another from 70.6 to 72.9 on map 7, with one refusal more. Ground control changed between
-those runs, and 520 jobs cannot resolve a minute. So it is not shown that p95 holds. The first three rules, which together would bring the saving to about 38%, are in the history, at `20ac1336`.
-They need whole days on three maps, and all seeded tests. The first two changed one of 46 seeds of the swarm.
+those runs, and 520 jobs cannot resolve a minute. So it is not shown that p95 holds. The first two changed one of 46 seeds of the swarm.
+
+The first three rules have since been played on whole simulated days, one run each, without them (`657966a5`) and with them. They are now in, and the last two are not.
+
+| day | p95, min | refused | planning p99, ms | the simulation's CPU, s |
+|---|--:|--:|--:|--:|
+| reference | 63.2; 63.1 | 12; 14 | 192; 164 | 2,444; 2,264 |
+| map 31 | 82.6; 79.8 | 121; 122 | 312; 291 | 2,508; 2,378 |
+| map 32 | 75.3; 73.4 | 102; 103 | 266; 222 | 2,502; 2,378 |
+
+So p95 rises on no map, at the cost of four more refusals in 27,000 jobs, and one more late job on map 31. `overfly check` held on all three days with the rules.
 
 ## What lost, or was not built
 

@@ -1,26 +1,26 @@
 # Every bug, by mechanism
 
-`scripts/bug_index.py` makes this list of 791 bugs from their pages.
+`scripts/bug_index.py` makes this list of 818 bugs from their pages.
 Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is the page to read first.
 
-- [Backup and restore](#backup-and-restore): 53
-- [Blame](#blame): 30
+- [Backup and restore](#backup-and-restore): 57
+- [Blame](#blame): 31
 - [Changes of the fleet](#changes-of-the-fleet): 57
 - [Clocks](#clocks): 19
-- [Custody and second copies](#custody-and-second-copies): 57
+- [Custody and second copies](#custody-and-second-copies): 58
 - [Disks and job records](#disks-and-job-records): 50
 - [Hosts and input files](#hosts-and-input-files): 31
-- [Imaging](#imaging): 83
+- [Imaging](#imaging): 85
 - [Leaders and shards](#leaders-and-shards): 30
-- [Orders and the catalogue](#orders-and-the-catalogue): 78
-- [Planning and repair](#planning-and-repair): 85
-- [Products on the ground](#products-on-the-ground): 47
-- [Retries and the API](#retries-and-the-api): 50
+- [Orders and the catalogue](#orders-and-the-catalogue): 80
+- [Planning and repair](#planning-and-repair): 89
+- [Products on the ground](#products-on-the-ground): 48
+- [Retries and the API](#retries-and-the-api): 53
 - [Schedules and outages](#schedules-and-outages): 11
-- [Security](#security): 25
+- [Security](#security): 26
 - [The check and the tests](#the-check-and-the-tests): 35
-- [The console and reports](#the-console-and-reports): 22
-- [The object store and expiry](#the-object-store-and-expiry): 28
+- [The console and reports](#the-console-and-reports): 28
+- [The object store and expiry](#the-object-store-and-expiry): 30
 
 ## Backup and restore
 
@@ -36,11 +36,14 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A restore dropped a product that expiry had spared](a-restore-dropped-a-spared-product.md) | Lost data |
 | [A restore expired new products by an earlier era's horizon](restore-expired-a-later-era.md) | Lost data |
 | [A restore forgot orders, and revived what had been cancelled or forbidden](restore-undid-the-desk.md) | Lost data |
+| [A restore passed over a store that only receipts named](a-restore-passed-over-a-store.md) | Lost data |
 | [A restore replaced the keys of a cluster that still ran](a-restore-replaced-a-live-clusters-keys.md) | Lost data |
 | [A restore trusted the logs, and left the disks behind](restore-left-the-disks-behind.md) | Lost data |
+| [A restore with the logs of 0.4.0 alone dropped a spared product](old-logs-expired-a-spared-product.md) | Lost data |
 | [A restored cluster expired every new product](a-restored-clusters-clock-was-behind-its-expiry.md) | Lost data |
 | [A restored fleet erased a spared product](a-restored-fleet-erased-a-spared-product.md) | Lost data |
 | [A second accepted loss revived a forgotten job's product](second-loss-revived-a-forgotten-product.md) | Lost data |
+| [A second restore dropped a spared product that the first had no disk for](a-second-restore-dropped-a-spared-product.md) | Lost data |
 | [A true log was called foreign](a-true-log-was-called-foreign.md) | Lost data |
 | [An increment on another copy's backup lacked delivered jobs](an-increment-on-another-copys-backup.md) | Lost data |
 | [An increment was called verified although it could not be restored](an-increment-on-nothing.md) | Lost data |
@@ -60,6 +63,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A restored cluster waited for a station that had retired](a-restored-cluster-waited-for-a-retired-station.md) | Security hole, crash or hang |
 | [A restored fleet took sessions for the original's ports](a-restored-fleet-took-sessions-for-old-ports.md) | Security hole, crash or hang |
 | [A second restore kept a revoked token, and did not warn](a-second-restore-kept-a-revoked-token.md) | Security hole, crash or hang |
+| [A second restore revived a revoked token that was made after the backup](a-second-restore-revived-a-later-token.md) | Security hole, crash or hang |
 | [No backup could be taken after an accepted loss](backup-failed-after-a-loss.md) | Security hole, crash or hang |
 | [Whoever read a backup could make links to later products](backup-could-sign-links.md) | Security hole, crash or hang |
 | [A backup's audit trail told of changes that the backup lacked](a-backups-trail-was-ahead-of-it.md) | Wrong answer |
@@ -109,6 +113,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [An outage that was in doubt named untouched jobs](a-doubtful-outage-named-jobs.md) | Wrong answer |
 | [An overrun needed no proof](an-overrun-needed-no-proof.md) | Wrong answer |
 | [An overrun was logged with nothing measured](overruns-with-nothing-measured.md) | Wrong answer |
+| [Cloud was an unexplained incident](cloud-was-an-unexplained-incident.md) | Wrong answer |
 | [False reasons for failing](false-reasons-for-failing.md) | Wrong answer |
 | [Lost messages were no fault](lost-messages-were-no-fault.md) | Wrong answer |
 | [Short delays added up, and no overrun was logged](short-delays-added-up-unlogged.md) | Wrong answer |
@@ -220,6 +225,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Surplus spares crowded out one that was needed](spares-crowded-out-spares.md) | Lost data |
 | [The clearest capture had one holder](clearest-capture-had-one-holder.md) | Lost data |
 | [The replacement of a lost copy was forgotten, or refused](a-lost-copy-was-forgotten-or-refused.md) | Lost data |
+| [The same wrong bytes, read four times, deleted a sound piece](the-same-wrong-bytes-deleted-a-piece.md) | Lost data |
 | [`saved` counted a copy that was known to be lost](saved-counted-a-lost-copy.md) | Lost data |
 | [A corrupt large piece crossed again and again](a-corrupt-large-piece-crossed-again-and-again.md) | Other broken promise |
 | [A doubt about one keeper kept every surplus piece](a-doubted-keeper-of-another-piece.md) | Other broken promise |
@@ -365,6 +371,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A plug-in with short-lived threads was charged twice for its time](ended-thread-counted-as-sleep.md) | Other broken promise |
 | [A pooled product of a run had too few pixels](pooled-product-had-too-few-pixels.md) | Other broken promise |
 | [A scene beside the ordered ground cost a product its near infrared](a-scene-beside-the-order-cost-it-near-infrared.md) | Other broken promise |
+| [A scene beside the ordered ground failed its change](a-scene-beside-the-order-failed-its-change.md) | Other broken promise |
 | [A scene that vanished failed jobs, in a run without faults](a-scene-that-vanished.md) | Other broken promise |
 | [A tile of mixed scenes loses the near infrared that was measured](a-mixed-tile-loses-its-near-infrared.md) | Other broken promise |
 | [An order over scenes with and without near infrared had no picture](a-mixed-order-had-no-picture.md) | Other broken promise |
@@ -401,6 +408,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A plug-in that drops single pixels still ran on green](a-plug-in-that-drops-specks-ran-on-green.md) | Wrong answer |
 | [A plug-in's layers missed the ordered resolution](layers-missed-the-ordered-resolution.md) | Wrong answer |
 | [A plug-in's mask and an infinite `--from` were dropped without a word](mask-and-infinity-dropped.md) | Wrong answer |
+| [A plug-in's past imagery had green as near infrared](past-imagery-had-green-as-near-infrared.md) | Wrong answer |
 | [A plug-in's zeros became ones](plug-ins-zeros-became-ones.md) | Wrong answer |
 | [A product stated the cloud of a thumbnail](a-thumbnails-cloud-was-stated.md) | Wrong answer |
 | [A scene in Web Mercator ended at 180 degrees](a-scene-ended-at-the-maps-edge.md) | Wrong answer |
@@ -460,7 +468,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A change of leader at ten times Kestrel took five tries](change-of-leader-at-ten-times.md) | Security hole, crash or hang |
 | [A large step deposed the leader](a-large-step-deposed-the-leader.md) | Security hole, crash or hang |
 | [A leader that was behind with its reports fell further behind](unread-reports.md) | Security hole, crash or hang |
-| [A new leader admits at once all that has waited](a-new-leader-has-no-limit-on-plans.md) | Security hole, crash or hang |
+| [A new leader admitted at once all that had waited](a-new-leader-has-no-limit-on-plans.md) | Security hole, crash or hang |
 | [A ping to a slow shard lost the messages beside it](a-ping-lost-its-batch.md) | Security hole, crash or hang |
 | [A sequencer under load lost its term, and its successor stayed behind](a-starved-sequencer.md) | Security hole, crash or hang |
 | [A shard that fell behind stayed behind, and its jobs got no repair](a-shard-that-fell-behind-stayed-behind.md) | Security hole, crash or hang |
@@ -520,6 +528,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A STAPI order that was sent again was told to choose another key](stapi-repeat-refused.md) | Wrong answer |
 | [A STAPI order's id was not its key](an-orders-id-was-not-its-key.md) | Wrong answer |
 | [A STAPI search ended at its first gap](stapi-search-ended-early.md) | Wrong answer |
+| [A VRT put a far site off the map](a-vrt-put-a-far-site-off-the-map.md) | Wrong answer |
 | [A client's wait shortened an order's fixed dates](a-wait-shortened-fixed-dates.md) | Wrong answer |
 | [A closed line lost its corridor](a-closed-line-lost-its-corridor.md) | Wrong answer |
 | [A damaged index hid products](a-damaged-index-hid-products.md) | Wrong answer |
@@ -537,6 +546,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A search and an order meant different ground](searches-and-orders-meant-other-ground.md) | Wrong answer |
 | [A search found a product of products at any place and time](a-sketch-of-products-was-everywhere.md) | Wrong answer |
 | [A second download overwrote an order's picture with one that lacked a part](picture-lost-a-downloaded-part.md) | Wrong answer |
+| [A standing order opened an hour off](a-standing-order-opened-an-hour-off.md) | Wrong answer |
 | [After joining a team, one's own key counted as taken](joining-a-team-took-ones-own-key.md) | Wrong answer |
 | [An area narrower than a pixel vanished](narrow-areas-vanished.md) | Wrong answer |
 | [An order was delivered though its job was forgotten](order-delivered-though-its-job-was-forgotten.md) | Wrong answer |
@@ -580,6 +590,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A late capture took another job's turn of the camera](a-late-capture-took-anothers-turn.md) | Other broken promise |
 | [A late command revived a job that had ended](late-command-revived-a-job.md) | Other broken promise |
 | [A later job's empty command was ignored](an-empty-command-was-ignored.md) | Other broken promise |
+| [A lie about lag lifted a job's limit on reruns](a-lie-about-lag-lifted-the-limit-on-reruns.md) | Other broken promise |
 | [A low battery's cause was left out, or told wrongly](low-battery-was-told-wrongly.md) | Other broken promise |
 | [A new job was taken for one that had ended](a-new-job-taken-for-an-ended-one.md) | Other broken promise |
 | [A plan did not allow for its own commands](slow-uplink.md) | Other broken promise |
@@ -636,8 +647,10 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Repairs put off for hours](repairs-put-off-for-hours.md) | Security hole, crash or hang |
 | [Satellites crashed after an accepted loss that forgot nodes which had joined](a-router-kept-forgotten-tables.md) | Security hole, crash or hang |
 | [The shortest horizon hung the planner](shortest-horizon-hung.md) | Security hole, crash or hang |
+| [A job that could never be captured was on time for hours](a-job-that-could-never-be-captured-was-on-time.md) | Wrong answer |
 | [A job that would just fit a small store got a false reason](small-store-reason.md) | Wrong answer |
 | [A job was refused, as the way to a station was overlooked](way-to-a-station-was-overlooked.md) | Wrong answer |
+| [A long overflight was listed as beginning late](a-long-overflight-began-late.md) | Wrong answer |
 | [A long wait was blamed on the processors](a-long-wait-was-blamed-on-processors.md) | Wrong answer |
 | [A reader was refused for sites that were up](a-reader-was-refused-for-sites-that-were-up.md) | Wrong answer |
 | [A share beside plans that were not yet summed](a-share-beside-plans-not-yet-summed.md) | Wrong answer |
@@ -646,6 +659,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [An idle fleet blamed the capacity that it keeps](kept-capacity-blamed.md) | Wrong answer |
 | [Full batteries were called empty after the sites had restarted](full-batteries-called-empty.md) | Wrong answer |
 | [One lost report kept an empty satellite out of all plans](empty-satellite-was-avoided.md) | Wrong answer |
+| [Refusals for the night, and for a full overflight, gave advice that could not help](refusals-gave-advice-that-could-not-help.md) | Wrong answer |
 | [Refusals were known by their words, so some could not say all that was true](refusals-known-by-their-words.md) | Wrong answer |
 | [Settling for too little](settled-for-too-little.md) | Wrong answer |
 | [Short jobs blamed the horizon of 30 hours](horizon-blamed.md) | Wrong answer |
@@ -687,6 +701,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A job failed because its two product sites did not hear the station that had its product](product-sites-did-not-hear-a-station.md) | Other broken promise |
 | [A lost product kept its sites unready](a-lost-product-kept-sites-unready.md) | Other broken promise |
 | [A lost product was taken for a slow one until after the deadline](lost-product-taken-for-slow.md) | Other broken promise |
+| [A lost site's products waited twice for their slots, and overtook each other](lone-copies-waited-twice-and-overtook-each-other.md) | Other broken promise |
 | [A stand-in kept its unfinished copies](a-stand-in-kept-its-unfinished-copies.md) | Other broken promise |
 | [Copies made during an outage stayed for ever](surplus-products-stayed.md) | Other broken promise |
 | [Copies took the room of an admitted job](copies-took-the-room-of-an-admitted-job.md) | Other broken promise |
@@ -709,6 +724,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A stalled download spoiled a product that another had verified](two-downloads-shared-a-file.md) | Lost data |
 | [A full disk spoilt a download for good](a-full-disk-spoilt-a-download-for-good.md) | Other broken promise |
 | [A paced job was refused because its source was held back](a-paced-reader-overtook-its-source.md) | Other broken promise |
+| [A paced reader was refused while its source was under way](a-paced-reader-was-refused-before-its-source-ended.md) | Other broken promise |
 | [A proxy held back the stream of changes](nginx-held-back-the-changes.md) | Other broken promise |
 | [A refusal to one client of a job restarted the time of another](a-second-client-restarted-the-time.md) | Other broken promise |
 | [After a read error, jobs failed or were late for want of another try](tries-that-were-not-made.md) | Other broken promise |
@@ -733,6 +749,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [An old ETag crashed each leader in turn](an-old-etag-crashed-the-leader.md) | Security hole, crash or hang |
 | [Batches stopped the desk's orders](batches-stopped-the-desks-orders.md) | Security hole, crash or hang |
 | [Idle connections used up a site's files](idle-connections-used-up-files.md) | Security hole, crash or hang |
+| [NumPy's numbers crashed the client](numpys-numbers-crashed-the-client.md) | Security hole, crash or hang |
 | [Unconfirmed tries kept their turns](unconfirmed-tries-kept-their-turns.md) | Security hole, crash or hang |
 | [A STAPI order was captured after its dates, and was reported as completed](stapi-captured-after-its-dates.md) | Wrong answer |
 | [A cancellation was carried out after its try was over](a-cancellation-outlived-its-try.md) | Wrong answer |
@@ -754,6 +771,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [An answer that was cut short looked whole](short-answers-looked-whole.md) | Wrong answer |
 | [Another job under the same key reset a job's start](another-job-under-the-key-reset-a-jobs-start.md) | Wrong answer |
 | [Lists stopped at their limit without a word](lists-stopped-without-a-word.md) | Wrong answer |
+| [Previews that had just gone were an empty list](previews-that-had-just-gone-were-an-empty-list.md) | Wrong answer |
 | [The clients guessed](clients-guessed.md) | Wrong answer |
 | [`admission_held_up` named jobs that had never waited](first-tries-guessed.md) | Wrong answer |
 
@@ -789,6 +807,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A link's download outlived its token](a-link-outlived-its-token.md) | Security hole, crash or hang |
 | [A plain station was believed in any name](stations-believed-in-any-name.md) | Security hole, crash or hang |
 | [A revoked token got the rest of its download](revoked-download-went-on.md) | Security hole, crash or hang |
+| [A sign-out left its session valid](a-sign-out-left-its-session-valid.md) | Security hole, crash or hang |
 | [A station named `ca` ended every start](a-station-named-ca.md) | Security hole, crash or hang |
 | [An invalid job froze the site that read it](slow-suggestion.md) | Security hole, crash or hang |
 | [An open console went on sending its token to whoever took the port](open-console-sent-its-token-to-strangers.md) | Security hole, crash or hang |
@@ -851,7 +870,9 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [The job page misled](the-job-page-misled.md) | Other broken promise |
 | [The same unexplained incidents were logged hundreds of times](unexplained-incidents-repeated.md) | Other broken promise |
 | [A pause's reason could command a terminal, and two keys had no link](escape-codes-and-dots.md) | Security hole, crash or hang |
+| [A corridor left the line that was drawn](a-corridor-left-the-line-that-was-drawn.md) | Wrong answer |
 | [A job that can no longer be captured is said to be on time](a-doomed-job-is-said-to-be-on-time.md) | Wrong answer |
+| [A slow step counted as a wait for a processor](a-slow-step-was-a-wait-for-a-processor.md) | Wrong answer |
 | [A study of an export lost jobs that the fleet had admitted](an-export-lost-jobs.md) | Wrong answer |
 | [A study of an export took its rate for up to 24 times too low](an-export-diluted-its-rate.md) | Wrong answer |
 | [An analyst's console was live while a control site was down](analysts-console-missed-a-down-site.md) | Wrong answer |
@@ -861,7 +882,11 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Built-in steps ignored what a fourth band measures](measures-mixed-up.md) | Wrong answer |
 | [Messages and figures that were not true](false-statements-to-users.md) | Wrong answer |
 | [Previews that had just gone were called missing](previews-went-while-the-sites-were-asked.md) | Wrong answer |
+| [The console mislabelled orders and jobs](the-console-mislabelled-orders-and-jobs.md) | Wrong answer |
 | [The console showed old figures as live, and an unread list as empty](the-console-called-old-figures-live.md) | Wrong answer |
+| [The map placed orders that it had not quoted](the-map-placed-orders-that-were-not-quoted.md) | Wrong answer |
+| [The map took an old order for a new one, and its own for another's](the-map-took-an-old-order-for-a-new-one.md) | Wrong answer |
+| [The status showed partial figures as whole, and the wrong nodes as down](the-status-showed-partial-figures-as-whole.md) | Wrong answer |
 | [The trail blamed an order's owner](the-trail-blamed-an-orders-owner.md) | Wrong answer |
 | [`--purchases` bought a station that `--base` had added](purchases-ignored-the-base.md) | Wrong answer |
 | [`explain` counts the overrun of a plug-in as waiting](an-overrun-counted-as-waiting.md) | Wrong answer |
@@ -883,7 +908,9 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A resumed snapshot deleted at once, and a reboot stopped all deletions](a-resumed-snapshot-deleted-at-once.md) | Lost data |
 | [A running copy won the new mark, and deleted the original's product](a-running-copy-won-the-new-mark.md) | Lost data |
 | [A variable in the environment sent products to another server](the-environment-chose-the-store.md) | Lost data |
+| [After a restart, the status did not name an old store that still had products](the-status-fell-silent-on-an-old-store.md) | Lost data |
 | [An image of a machine passed for its original](an-image-passed-for-its-original.md) | Lost data |
+| [An image on other machines emptied the bin of its original](an-image-emptied-its-originals-bin.md) | Lost data |
 | [An object that a failed upload had left counted as a copy](spoilt-objects.md) | Lost data |
 | [An old store was forgotten while it lacked its objects](an-old-store-was-forgotten-while-it-lacked-objects.md) | Lost data |
 | [Failed reads and deletions raised no alert, and held up all the rest](the-stores-failures-had-no-owner.md) | Lost data |

@@ -2,7 +2,6 @@
 
 import asyncio
 import fcntl
-import math
 import os
 import resource
 import secrets
@@ -25,7 +24,6 @@ from overfly.model.fleets.fleet import Fleet
 from overfly.processes.parallel import usable_cores
 from overfly.runtime.etcd.binary import find_etcd
 from overfly.runtime.layout import ARCHIVE, Deployment, Folders, Layout, lay_out_locally
-from overfly.runtime.overrun import GUARDED_SPEED
 from overfly.security.tokens import new_first_token
 from overfly.security.trust import issue_credentials
 
@@ -39,13 +37,12 @@ def deploy_locally(
     *,
     tls: bool = False,
     stand_ins: bool = False,
-    speed: float = 1,
 ) -> Deployment:
     """Return a deployment of `fleet` on loopback. Pass `layout` and `token` to reuse those of an earlier start.
 
     The fleet's ports stay reserved until `held` closes.
     """
-    etcd, workers = prepare_machine(fleet, stand_ins=stand_ins), planner_workers(fleet, speed)
+    etcd, workers = prepare_machine(fleet, stand_ins=stand_ins), planner_workers(fleet)
     layout = lay_out_locally(fleet, held, layout)
     key = None if tls else secrets.token_bytes(32)
     return Deployment(
@@ -67,18 +64,14 @@ def raise_file_limit() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (min(max_files, 1 << 16), max_files))
 
 
-def planner_workers(fleet: Fleet, speed: float = 1, *, beside_satellites: bool = True) -> int:
+def planner_workers(fleet: Fleet, *, beside_satellites: bool = True) -> int:
     """Return how many planner workers a site gets on this machine.
 
     Half of the CPU cores are left for satellites. On a host without satellites, one core is left for the site's own
-    process and one for its etcd. A fast clock brings more requests in a second, and gets more workers. But they are
-    not in proportion, since plans that are made side by side conflict.
+    process and one for its etcd.
     """
-    cores, wanted = (
-        usable_cores(),
-        math.ceil(workers_wanted(fleet) * math.sqrt(max(1, speed / GUARDED_SPEED))),
-    )
-    return max(1, min(wanted, cores // 2 if beside_satellites else cores - 2))
+    cores = usable_cores()
+    return max(1, min(workers_wanted(fleet), cores // 2 if beside_satellites else cores - 2))
 
 
 def renew_credentials(deployment: Deployment) -> None:

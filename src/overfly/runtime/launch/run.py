@@ -72,7 +72,7 @@ class _Run:
 
         out = scenario.out.absolute()
         self._folders = folders = Folders(out / "disks", out / EVENTS_FOLDER, out / "logs")
-        deployment = deploy_locally(fleet, folders, held, tls=tls, stand_ins=True, speed=speed)
+        deployment = deploy_locally(fleet, folders, held, tls=tls, stand_ins=True)
         deployment = replace(
             deployment, variation=read_variation(scenario.faults_path), changes=self._versions
         )

@@ -29,8 +29,8 @@ _ERROR_S = 400
 """An aggregator is tried only if its estimate is within this many seconds of latency of the best schedule so far."""
 _MENDING_S = 45
 """A mended plan may deliver this much later than the one that was lost."""
-_IDLE_TRIALS, _IDLE_ROUNDS = 7, 10
-"""The quick tier ends its trials, and then its rounds, once so many in a row have found no better schedule."""
+_IDLE_ROUNDS = 10
+"""The quick tier ends its rounds once so many in a row have found no better schedule."""
 _FINALISTS = 3
 """This many of the best schedules share the first half of the rounds of improvement. The winner gets the rest."""
 _FINALIST_S = 100
@@ -99,12 +99,10 @@ class ScheduleSearch:
         """Schedule the job for each of the most promising candidates, and return the finalists, best first."""
         policy, weight = self._policy.search, self._tier.weight
         found: list[Schedule] = []
-        won_at = 0
         for tried, candidate in enumerate(candidates):
             best = found[0].score if found else math.inf
             estimate = candidate.score + self._gathering_cost(candidate.gathered_s)
             is_enough = tried >= self._tier.effort * policy.trials or estimate > best + _ERROR_S / weight
-            is_enough |= tried - won_at > _IDLE_TRIALS and not self._tier.is_thorough
             if found and is_enough and candidate.aggregator != self._work.old_aggregator:
                 break
             soonest_s = candidate.delivery_s - ESTIMATE_ERROR_S
@@ -112,7 +110,6 @@ class ScheduleSearch:
                 continue
             if schedule := self._schedule(candidate, best + _FINALIST_S / weight):
                 found = sorted([*found, schedule], key=_score)
-                won_at = tried if found[0] is schedule else won_at
                 if found[0].delivery_s <= self._enough_s:
                     return found[:1]
         return [s for s in found[:_FINALISTS] if s.score < found[0].score + _FINALIST_S / weight]

@@ -1,6 +1,4 @@
 import math
-import sys
-from collections import Counter
 from itertools import permutations
 
 import pytest
@@ -12,6 +10,7 @@ from overfly.dtn.pacing import Pacer
 from overfly.model.events.failures import Overrun
 from overfly.model.fleets.contact import Contact
 from overfly.model.messaging.bundles import Bundle, CustodySignal, DataBundle
+from tests.calls import counted_calls
 from tests.dtn.samples import FLEET, STATION, A, B, control_bundle, data_bundle
 
 CONTROL_BYTES_PER_S = 10_000_000
@@ -456,16 +455,13 @@ def test_the_work_for_each_piece_does_not_grow_with_the_queue(case: str) -> None
                 piece = replace(bundle.piece, output=replace(bundle.piece.output, job="other"))
                 bundle = replace(bundle, piece=piece, source_route=replace(bundle.source_route, issued_s=4.0))
             bundles.append(bundle)
-        link, steps = pacer(100 * count), Counter[str]()
-        sys.setprofile(lambda _frame, event, _: steps.update([event]))
-        try:
+        link = pacer(100 * count)
+        with counted_calls() as steps:
             for bundle in bundles:
                 link.offer_data_bundle(bundle, 1 if case == "two late jobs" else 0)
             sent = command(link)
-        finally:
-            sys.setprofile(None)
         assert len(sent) == count
-        return steps["call"] + steps["c_call"]
+        return steps.total()
 
     assert steps_for(800) < 4.4 * steps_for(200)
 

@@ -1,8 +1,6 @@
 """The lines between stations, at 100 Mbps. A piece of 250 MB takes 20 s."""
 
-import sys
 from functools import partial
-from itertools import count
 from random import Random
 
 import pytest
@@ -16,6 +14,7 @@ from overfly.model.jobs.plan import Output
 from overfly.simulation.disk import MemoryDisk
 from overfly.simulation.machine import Machine
 from overfly.simulation.timeline import Timeline
+from tests.calls import counted_calls
 from tests.dtn.samples import data_bundle
 from tests.fleets import small_ground
 
@@ -278,16 +277,13 @@ def test_a_piece_is_sent_again_while_it_is_not_confirmed() -> None:
 
 def calls_to_carry(pieces: int) -> int:
     """Count the calls that it takes to queue so many pieces at once, and to send them all."""
-    network, calls = Network(), count()
-    sys.setprofile(lambda *_: next(calls))
-    try:
+    network = Network()
+    with counted_calls() as calls:
         for i in range(pieces):
             slot = msg.Slot(300 + i, 301 + i, 0) if i % 4 == 0 else None
             network.send(str(i), A, (B, C)[i % 2], slot, size_mb=5)
         assert len(network.played()) == pieces
-    finally:
-        sys.setprofile(None)
-    return next(calls)
+    return calls.total()
 
 
 def test_a_piece_costs_a_station_no_more_for_the_many_that_wait_with_it() -> None:

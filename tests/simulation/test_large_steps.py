@@ -27,9 +27,9 @@ def many_inputs() -> Json:
     return {"key": "joined", "steps": [*steps, mosaic, {"id": "out", "op": "downlink", "inputs": ["all"]}]}
 
 
-def with_short_turns(folder: Path, monkeypatch: pytest.MonkeyPatch) -> Reading:
-    """Every piece is as much as a turn may handle."""
-    stage = Reading(folder, many_inputs(), at_s=DELIVERED_S)
+def with_short_turns(folder: Path, monkeypatch: pytest.MonkeyPatch, ahead_s: float = 0) -> Reading:
+    """Every piece is as much as a turn may handle. The reader is submitted `ahead_s` before its start."""
+    stage = Reading(folder, many_inputs() | {"not_before_s": ahead_s}, at_s=DELIVERED_S - ahead_s)
     stage.run(DELIVERED_S - 1)
     monkeypatch.setattr(large_data, "BYTES_PER_TURN", 1)
     return stage
@@ -84,7 +84,7 @@ def test_a_wait_for_sites_that_are_down_is_no_overrun(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """The reader's inputs are taken in turns once their sites are back, when its tasks are long overdue."""
-    stage = with_short_turns(tmp_path, monkeypatch)
+    stage = with_short_turns(tmp_path, monkeypatch, ahead_s=300)
     monkeypatch.setattr(computing, "_TURNS_AT_ONCE", math.inf)
     stage.isolate(*stage.record("west").delivery.sites, for_s=3000)
     stage.until("delivered", job="joined")

@@ -14,4 +14,4 @@
 
 **What failed.** To wait until every attempt is reported as dropped was too strict, since an attempt that a repair has replaced never is. To give up at the closed window alone would lose a capture that a silent satellite still has.
 
-**What is left.** A job whose camera stays silent, or whose capture was taken and lost, still waits until after its deadline.
+**What is left.** A job whose camera stays silent or [has restarted](a-saved-capture-was-given-up.md), or whose capture was taken and lost, still waits until after its deadline.

@@ -1,9 +1,14 @@
 """A job that has missed the last overflight of its window."""
 
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
+from overfly.ground.jobs.closed_windows import missed_capture
+from overfly.ground.records.schema import LIVE, decode_live
+from overfly.model.jobs.job import CAPTURE
+from overfly.model.jobs.refusals import Refusal, WindowOver
 from overfly.reports.from_history import explain_history
 from overfly.reports.text import render
 from tests.simulation.stage import Stage, chain
@@ -40,3 +45,19 @@ def test_a_capture_that_a_silent_satellite_has_is_waited_for_and_no_arrival_is_f
     assert (told.ended_s, told.expected_s, told.spent_s) == (None, None, {})
     assert "has missed its plan" in render(told)
     stage.until("delivered")
+
+
+@pytest.mark.parametrize("has_restarted", [True, False])
+def test_a_camera_that_has_restarted_cannot_say_that_it_took_no_capture(
+    tmp_path: Path, has_restarted: bool
+) -> None:
+    """No node is suspected, but one that is between contacts may have what the camera sent on."""
+    stage = Stage(tmp_path, chain())
+    stage.until("booked")
+    live = decode_live(stage.world.cluster.get(LIVE + "a").value)
+    [slot] = [task for task in live.plan.tasks if task.op == CAPTURE]
+    report = Mock(at_s=slot.end_s + 200, boot_s=slot.end_s + 100 if has_restarted else 0)
+    telemetry = Mock(ends_s={}, holders=Mock(listed=list), satellites={slot.node: report})
+    state = Mock(fleet=stage.world.fleet, detector=Mock(suspected=()))
+    refusal = Refusal(WindowOver("cap", stage.world.fleet.epoch))
+    assert (missed_capture(refusal, live, state, telemetry) is None) == has_restarted

@@ -1,7 +1,7 @@
 """Tells when a capture's window has closed without it, so that no repair can ever deliver its job.
 
 A capture that has been taken may yet turn up, though all of its holders are silent. So the job fails at once only if
-each satellite that was to take it has reported on the job since its slot, and nothing shows that it was taken.
+each satellite that was to take it has run all through its slot and reported since, and nothing shows that it was taken.
 """
 
 from overfly.ground.estimation.fleet_state import FleetState
@@ -26,7 +26,7 @@ def missed_capture(
         if attempt.reported_end_s is not None or report is None or report.at_s <= attempt.end_s:
             return False
         # A satellite that has restarted since may have sent the capture on, and forgotten it.
-        return report.boot_s <= attempt.start_s or live.relied_on.isdisjoint(state.detector.suspected)
+        return report.boot_s <= attempt.start_s
 
     attempts = (*live.replaced, *placed_steps(live.plan, live.runs, state.fleet))
     return WindowMissed(step) if all(is_missed(it) for it in attempts if it.step == step) else None

@@ -12,7 +12,7 @@ No function took over 4% by itself. A job is evaluated some 24 times and estimat
 
 **The aim was missed.** A shard's core now takes a quarter less in calm use, and 36 to 41% less in trouble.
 
-Kestrel was simulated with [stepped shards](../src/overfly/simulation/stepped_shards.py), and all that the shards were handed was recorded and played to them again.
+Kestrel was simulated with stepped shards (`simulation/stepped_shards.py`), and all that the shards were handed was recorded and played to them again.
 The machine's speed varied by half from minute to minute, so the versions were played at the same time on one core. The figures are CPU seconds, and leave out the streams' I/O.
 
 | | what was played | before | after |

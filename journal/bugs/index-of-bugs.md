@@ -1,19 +1,19 @@
 # Every bug, by mechanism
 
-`scripts/bug_index.py` makes this list of 818 bugs from their pages.
+`scripts/bug_index.py` makes this list of 820 bugs from their pages.
 Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is the page to read first.
 
 - [Backup and restore](#backup-and-restore): 57
 - [Blame](#blame): 31
 - [Changes of the fleet](#changes-of-the-fleet): 57
 - [Clocks](#clocks): 19
-- [Custody and second copies](#custody-and-second-copies): 58
+- [Custody and second copies](#custody-and-second-copies): 59
 - [Disks and job records](#disks-and-job-records): 50
 - [Hosts and input files](#hosts-and-input-files): 31
 - [Imaging](#imaging): 85
 - [Leaders and shards](#leaders-and-shards): 30
 - [Orders and the catalogue](#orders-and-the-catalogue): 80
-- [Planning and repair](#planning-and-repair): 89
+- [Planning and repair](#planning-and-repair): 90
 - [Products on the ground](#products-on-the-ground): 48
 - [Retries and the API](#retries-and-the-api): 53
 - [Schedules and outages](#schedules-and-outages): 11
@@ -222,6 +222,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Pieces that a bad sector had hidden overfilled a store](hidden-pieces-overfilled-a-store.md) | Lost data |
 | [Relays were not told that the origin was lost](relays-were-not-told.md) | Lost data |
 | [Repairs crowded out a lone piece](repairs-crowded-out-a-lone-piece.md) | Lost data |
+| [Setting a piece aside wrote the wrong bytes to the disk](setting-a-piece-aside-spoiled-it.md) | Lost data |
 | [Surplus spares crowded out one that was needed](spares-crowded-out-spares.md) | Lost data |
 | [The clearest capture had one holder](clearest-capture-had-one-holder.md) | Lost data |
 | [The replacement of a lost copy was forgotten, or refused](a-lost-copy-was-forgotten-or-refused.md) | Lost data |
@@ -574,6 +575,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 
 | bug | harm |
 |---|---|
+| [A job was failed as not captured while its product was on its way](a-saved-capture-was-given-up.md) | Lost data |
 | [A booked overflight was called missing](a-booked-overflight-was-called-missing.md) | Other broken promise |
 | [A camera that was given up too early](a-camera-given-up-too-early.md) | Other broken promise |
 | [A cancellation missed a pass that new orbits had trimmed](a-cancellation-missed-a-trimmed-pass.md) | Other broken promise |

@@ -9,7 +9,7 @@
 **Cause.** The store took equal reads for proof that the piece was damaged, and deleted it.
 
 **Fix.** No read deletes a piece. It is set aside at once, as an unreadable one is after a long time, and is read again at growing intervals of up to a minute of wall time.
-Its label says so, or a restart would count a damaged piece as a copy, and the good one could go as surplus. A node also goes on reporting a job of which it has only such pieces, so that it hears of the job's end.
+[A row of its own](setting-a-piece-aside-spoiled-it.md) says so, or a restart would count a damaged piece as a copy, and the good one could go as surplus. A node also goes on reporting a job of which it has only such pieces, so that it hears of the job's end.
 In the first version, a site logged such a piece as `released` after it had fetched the whole product, which read as the loss of that product. Seed 10000026 of the swarm showed it. The piece now goes with the other loose ones.
 
 **Cost.** A damaged piece keeps its room until another copy comes or its job ends. It is logged as `set_aside`, and as `released` only then.

@@ -14,7 +14,7 @@ from hypothesis import strategies as st
 from overfly.backup.unclaimed import copies_in, parts_among
 from overfly.dtn.packs import PACK_BYTES, PACK_PIECES, pieces_in, size_mb_of
 from overfly.dtn.store import Store
-from overfly.model.ports import PIECES
+from overfly.model.ports import CORRUPT, PIECES
 from overfly.runtime.node.database import DATABASE, WAL
 from overfly.runtime.node.disk import SqliteDisk, corrupt
 from overfly.simulation.disk import MemoryDisk
@@ -183,3 +183,17 @@ def test_a_small_piece_outlasts_wrong_bytes_in_the_kernels_cache(
         assert node.store.read_whole(OUTPUT) == DATA and node.did() == []
         lock = f":{(tmp_path / DATABASE).stat().st_ino} "
         assert lock in Path("/proc/locks").read_text(), "SQLite has lost its lock on the database"
+
+
+def test_setting_a_piece_aside_does_not_write_its_row(monkeypatch: pytest.MonkeyPatch) -> None:
+    """SQLite writes a row whole, so a new label would make the device's wrong bytes the true ones."""
+    node = maker()
+    get, written = node.disk.get, list[str]()
+    monkeypatch.setattr(node.disk, "get", lambda *place: get(*place)[::-1])
+    for name in ("put", "relabel", "move", "delete"):
+        write = getattr(node.disk, name)
+        monkeypatch.setattr(node.disk, name, lambda *it, write=write: written.append(it[0]) or write(*it))
+    node.store.scrub()
+    assert len(node.store.aside()) == COUNT and PIECES not in written
+    node.store.release_job(OUTPUT.job_id)
+    assert not list(node.disk.labels(CORRUPT))

@@ -33,8 +33,6 @@ class Held(Extensible, array_like=True, eq=False):
     """What the piece really takes, if another node has sent it."""
     in_pack: tuple[int, int] | None = None
     """Where its bytes start and end in its row, if it shares that with others: see `packs.py`."""
-    is_corrupt: bool = False
-    """Whether reads have given the same wrong bytes, so that it stays set aside after a restart: see `store.py`."""
 
     def seen(self, holder: str, at_s: float) -> None:
         """Note that another node had the piece at `at_s`."""

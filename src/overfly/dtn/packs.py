@@ -6,6 +6,8 @@ one at a time, and have a row each. So do all of a station's, whose rows become 
 
 A piece leaves a pack by being struck from its label, and the row goes with the last one. Each piece keeps its own
 checksum, so bad bytes cost only the piece that they are in.
+
+That a piece is corrupt is noted in a row of its own. To relabel its row would write the bytes again as they were read.
 """
 
 from collections.abc import Iterable, Sequence
@@ -17,7 +19,8 @@ from overfly.dtn.index import Held
 from overfly.dtn.staging import StagedPiece
 from overfly.model import codec
 from overfly.model.inputs.decoding import UNDECODABLE
-from overfly.model.ports import PIECES, SPOOLS, Disk
+from overfly.model.messaging.bundles import Piece
+from overfly.model.ports import CORRUPT, PIECES, SPOOLS, Disk
 
 PACK_PIECES, PACK_BYTES = 32, 128_000
 """The most that a pack has. That bounds the cost of reading or relabelling one piece, and what one bad row takes.
@@ -56,6 +59,10 @@ def extents_in(bucket: str, label: bytes, size_bytes: int) -> list[range]:
     return [extent for extent in extents if extent]
 
 
+def _place(held: Held) -> str:
+    return f"{held.key}/{held.piece.index}"
+
+
 class Rows:
     """Writes, reads and deletes the rows of a store's pieces. It syncs nothing."""
 
@@ -64,6 +71,7 @@ class Rows:
         self._serial = 0
         self._packed: dict[str, set[int]] = {}
         """The index of each piece that is still in a pack, by the pack's key."""
+        self._corrupt: set[str] = set()
 
     def load(self) -> list[Held]:
         """Return all the pieces on the disk."""
@@ -75,7 +83,23 @@ class Rows:
                 found.append(held)
                 if held.in_pack:
                     self._packed.setdefault(key, set()).add(held.piece.index)
+        marks = {place: codec.decode(label, Piece) for place, label in self._disk.labels(CORRUPT)}
+        self._corrupt = {_place(held) for held in found if marks.get(_place(held)) == held.piece}
+        for place in marks.keys() - self._corrupt:  # A salvage has dropped its row, or given that a new key.
+            self._disk.delete(CORRUPT, place)
         return found
+
+    def is_corrupt(self, held: Held) -> bool:
+        return _place(held) in self._corrupt
+
+    def mark_corrupt(self, held: Held) -> None:
+        self._corrupt.add(_place(held))
+        self._disk.put(CORRUPT, _place(held), codec.encode(held.piece), b"")
+
+    def unmark(self, held: Held) -> None:
+        if self._corrupt and self.is_corrupt(held):
+            self._corrupt.remove(_place(held))
+            self._disk.delete(CORRUPT, _place(held))
 
     def put(self, held: Held, data: bytes | StagedPiece) -> None:
         """Write a piece in a row of its own. One that was in a pack leaves that."""
@@ -115,6 +139,7 @@ class Rows:
     def delete(self, pieces: Iterable[Held]) -> None:
         touched: dict[str, set[int]] = {}
         for held in pieces:
+            self.unmark(held)
             if held.in_pack:
                 touched.setdefault(held.key, self._packed[held.key]).discard(held.piece.index)
             else:

@@ -120,7 +120,7 @@ class Store(Index):
 
     def load(self) -> None:
         """Rebuild the index from the disk, and log each piece as `kept`."""
-        for held in sorted(self._rows.load(), key=lambda held: held.is_corrupt):
+        for held in sorted(self._rows.load(), key=self._rows.is_corrupt):
             if held.piece.index in self.pieces(held.piece.output):
                 self._rows.delete([held])  # Salvaging the disk has brought back an earlier copy.
             else:
@@ -131,7 +131,7 @@ class Store(Index):
         self.rations.load()
         self._late.clear()
         self._log_runs(Kept, self._found)
-        for held in (held for held in self._found if held.is_corrupt):
+        for held in filter(self._rows.is_corrupt, self._found):
             self._set_aside(held)
 
     def found_mb(self) -> dict[str, float]:
@@ -353,8 +353,7 @@ class Store(Index):
             self.remove([held])
             self._report_loss(held)
         elif data is None:
-            held.is_corrupt = True
-            self.relabel(held)
+            self._rows.mark_corrupt(held)
             self._disk.sync()
             self._set_aside(held)
             self._report_loss(held)
@@ -426,9 +425,8 @@ class Store(Index):
             data = self._checked(held, self.reader())
         except Unreadable:
             return self._keep_aside(held, CALL_WALL_S)
-        if (
-            data is None
-        ):  # Each such try empties the disk's cache, and most of these pieces are damaged for good.
+        if data is None:
+            # Each such try empties the disk's cache, and most of these pieces are damaged for good.
             return self._keep_aside(held, min(2 * waited_wall_s, HUNG_WALL_S))
         if not is_genuine(piece, self._host.maker_keys):
             return self._release_aside(held)
@@ -436,6 +434,7 @@ class Store(Index):
         self.used_mb -= piece.size_mb
         self._index(back := Held(held.key, piece, True, [], charge=held.charge, in_pack=held.in_pack))
         back.seen_alone()
+        self._rows.unmark(back)
         self.relabel(back)
         self._disk.sync()
         self._log_runs(ReadAgain, [back])

@@ -60,7 +60,7 @@ Unless it says otherwise, each line is three runs in turn of the reference day's
 |---|---|---|---|
 | A core for the leader alone (`d73417de`) | It waits for a core 13 to 16% of the time. CPU 75, 67, 64 s. Speed 159, 168, 182. | 5 to 8%. CPU 82, 75, 85 s. Speed 167, 182, 163. One run broke promise 5 for one job, which was not traced. | no, removed in `d535ed4a` |
 | Four changes to the leader, on top of that one: see below | CPU 100, 86, 84 s. Speed 119, 161, 169. | CPU 78, 78, 76 s. Speed 157, 159, 169. | yes |
-| Twelve planner workers in place of eight (`0b6adad6`) | Speed 178, 185, 167. Planners 428, 413, 467 s. | Speed 164, 180, 171. Planners 501, 478, 516 s. | no, removed in `bd43fe93` |
+| Twelve planner workers in place of eight (`64d93997`) | Speed 178, 185, 167. Planners 428, 413, 467 s. | Speed 164, 180, 171. Planners 501, 478, 516 s. | no, removed in `a6b1b138` |
 | Satellites pinned to cores, or in the kernel's batch class, switched during one day | | no change | no, never committed |
 | [Three rules that end a search sooner](the-planners-cost.md#what-changes-plans) | | 7 to 17% off planning's p99 | yes |
 | [Less work in the shards](what-a-shard-spends.md) | | a quarter off their core | yes |

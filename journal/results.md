@@ -6,7 +6,7 @@ An id such as *tools 1* names an independent test and its find, *K1* is a bug th
 The fixes raise the data format to 11 and the protocol to 5.
 
 They cost the main job nothing that could be measured. `08fb9c93` and `a94d9b9f` played 1.5 hours of a generated day's peak in turn, three times each, on 32 otherwise idle cores.
-The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --lead-in-hours 0.5`. No job was late or failed, and every check held. No whole day has been played on real processes on one machine since the fixes.
+The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --lead-in-hours 0.5`. No job was late or failed, and every check held. [The work on speed](the-leader-by-duty.md) has later figures, and whole days.
 
 | median, and range | `08fb9c93` | `a94d9b9f` |
 |---|---|---|
@@ -20,7 +20,7 @@ The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --le
 |---|---|---|---|
 | tools 1, lead 7 | fixed | `1500f200` | A removed product's bytes stay in the store for seven days. A sweep reads once more for each product. |
 | K30 | fixed | `1500f200` | An image of a disk now passes for a reboot, which widens K1. The test's reboot is a mock. |
-| K1 | **open** after seven days | `1500f200` | A copy that runs for seven days, while its original never does, still deletes. |
+| K1 | fixed for other hardware; **open** for a snapshot on the same | `1500f200`, `f49e7a11` | A copy with the original's memory or virtual hardware cannot be told from it, and deletes after seven days. No real virtual machine was cloned. |
 | tools 2 | fixed | `7c6c06da` | A fleet file that lacks a host's edit is refused. |
 | tools 5, 6 | fixed | `1500f200`, `9c7f76ff` | The old store's keys are needed until the sites are done. Nothing moves until every site has read from the store. |
 | K7 | fixed: damage is found within 30 days | `1500f200` | The whole store is read each month. |
@@ -28,31 +28,35 @@ The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --le
 | record 4 | fixed | `2b09dd34`, `9c7f76ff` | The first fix erased spared products, as store2 1 and 2 showed. |
 | tools 3, pool 10 | fixed | `47b450ad` | |
 | tools 7; tools 9 | fixed | `07d61249`; `5e5f720a` | |
-| K2 | **open,** but halved | `e59ca31a` | One copy lasts 30 minutes in the test's fleet, where it lasted 62. Products are still copied one at a time. |
+| K2 | fixed, but for the time on the lines | `e59ca31a`, `e8dbe0cf` | The last copy takes 25 minutes in the test's fleet, where it took 62. Jobs lose 25 slots there in place of 20. It was only simulated. |
 | K3 | fixed | `2f2ae330` | Bytes that are slow to begin can be sent five times. |
 | K44 | fixed for the next six hours' jobs; **open for later ones** | `a73ff17f`, and [a second fix](bugs/jobs-for-next-week-stopped-the-repair-of-copies.md) | Where the disks cannot hold both, a job of the next six hours wins, and the old product keeps one copy. A later job gives way to the copy. |
 | custody 3; custody 4 | fixed | `fbb5cf71`; `16f45eb5` | On a nearly full disk, the files that were set aside go before their new copies have come. |
 | The four leads of custody | fixed | `4ead4e40`, `a489860c`, `623bc1d8` | A late piece and a waiting product are read once more. |
 | K5; K6; K15 | fixed | `051a8403`; `e063166c`; `51d788f1` | A report has one more field, and the removal of an etcd member takes three more entries. |
-| K9 | **half open** | `fbb5cf71` | The same wrong bytes, read four times, still count as corrupt. |
-| K4, K8 | **open** | | Not tried. |
+| K9 | fixed, but for **a write during the bad reads** | `9f43ab9e`, `8ad3ca05` | A damaged piece keeps its room until its job ends. [What is left](bugs/setting-a-piece-aside-spoiled-it.md) needs labels and bytes in separate rows. |
+| K4 | **open** | `0ac59945` | It is [traced](outputs-that-lose-every-copy.md) to contacts and room, and no fix was tried. |
+| K8 | not shown again | `0ac59945` | Its record is gone, and no output was lost in a whole day at `295d0056`. |
 | outside 3, 9 | fixed | `ba7b5d28` | A site on one's own machine is no longer reached through a proxy. |
 | outside 11 | fixed | `c8ec7170` | All kernels compile once more. |
-| K35 to K38, console 20 | **open** | | Not tried. |
+| K35 to K37 | **open** | | [Only TLS by default](tokens-in-the-clear.md) would fix K35. The others were only read. |
+| K38 | fixed for one liar that the plan does not use; **open** otherwise | `d4284f6f` | |
+| console 20 | fixed | `2a4a0304` | Each token that has signed out has a record of under 1 kB. |
 
 ## Collapse, crashes and hangs
 
 | bug | state | commit | what the fix cost, or what is left |
 |---|---|---|---|
 | sky | fixed on one machine | `86c5d54c` | Its script holds in six runs of six. The simulated day's p95 stays at 63.1 minutes, and that of its busiest slice rises from 94.9 to 96.4. After an overload, new jobs get 503 for longer. |
-| machines 1, K43 | **open** | `86c5d54c` | [On twelve machines](a-day-on-twelve-machines.md) the fleet did not recover in any of three runs. They showed three more causes: shards that stayed behind, which is mended in part; the holders' questions, which is mended; and a new leader that has no limit, which is open. Those two fixes have had no independent test. One machine whose satellites use 72% of their cores when calm does not recover either. |
+| machines 1, K43 | **open** | `86c5d54c`, `0f5b9ea7` | [On twelve machines](a-day-on-twelve-machines.md) the fleet now bears all four faults, and then collapses at the day's peak. A new leader's burst is fixed by [the bound](the-bound.md). One machine whose satellites use 70% of their cores when calm still refuses jobs for hours, and a shard that is many seconds behind stays so. |
 | machines 2 | fixed | `7741309a` | |
 | limits 1, 2, 5 | fixed | `d3d201a3` | Dry runs compete with jobs, two for each sender. |
 | limits 3, 4, record 3, custody 1 | fixed | `13afe4a2` | With 1,024 files, a site takes 256 requests at once. |
 | outside 5; outside 10 | fixed | `c8ec7170`; `2357e81e` | |
 | custody 2; limits 7 | fixed | `af67b57d`; `6f5d0869` | Each listed record is encoded once more. |
 | limits 6 | **bounded** | `d1807238` | An analyst's quota of 100 MB of records still takes 4.3 GB in five sites. |
-| K24 to K29, K31 to K34, K54 | **open** | | Not tried, but a node's log now says how a process has ended. |
+| K24 | no bug past the ceiling; **open** after the mass failure | | The fall to a third was a swing in runs that were too short. Both were measured on a stand-in of one Kestrel. |
+| K25 to K29, K31 to K34, K54 | **open** | | Not tried, but a node's log now says how a process has ended. |
 
 ## Admitted jobs, and answers at admission
 
@@ -64,7 +68,9 @@ The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --le
 | pool 3, 4, 6, lead 6, K41 | fixed, but **the pool's discards still push people's entries out of the audit trail** | `a1aeffbb` | A part that shares takes up to three dry runs, and cells wait 30 minutes in place of 45. The scripts of pool 4 and 6 had to be adapted, and by a second reading that of pool 4 no longer reaches the cause. Two tests of sharing got a longer hold. The day in daylight was not played to its end, so its cost is unknown. |
 | K14 | **open,** but for the hold | `a1aeffbb` | |
 | pool 9 | fixed | `273b7445` | A hopeless paced job may be refused only once the earlier ones have ended. |
-| pool 5, K23, record 8, 9, products 6 | **open** | | Not tried. |
+| record 8; record 9 | fixed | `6965a844`; `2291b574` | |
+| products 6 | fixed, unless **the camera has restarted or stays silent** | `50e25bf7`, `58050444`, `b4e8cfe6` | Such a job still waits past its deadline, but gets no forecast. The first fix lost a saved capture. |
+| pool 5, K23 | **open** | | Not tried. |
 | K39, K40, K42, K45 to K49, K51 to K53, K55, machines 3, leads 3 and 9 to 14 | **open** | | Not tried. Leads 3, 9, 12 and 13 are confirmed by tests. Lead 10 did no harm when it was played, and 11 and 14 were not shown. Three seeds of `test_seeds.py` now pass only because their runs have moved. |
 
 ## Products, searches and figures
@@ -72,17 +78,22 @@ The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --le
 | bug | state | commit | what the fix cost, or what is left |
 |---|---|---|---|
 | products 1, 2, pool 7, outside 1, 2 | fixed | `0d30f1de` | A layer that uses all 256 values has 16 bits. A mask with other marks than 1 or 255 needs `values`. |
-| products 8 | fixed | `0d30f1de`, `b781a140`, `ac05d213` | A plug-in runs four times on scenes without near infrared. A mixed tile loses the band. The script had to be adapted. |
+| products 8 | fixed, but for **plug-ins that resample mixed tiles** | `0d30f1de`, `b781a140`, `ac05d213`, `b0a2baa5`, `db6d9ba3` | A plug-in runs four times on scenes without near infrared, and a built-in step resamples mixed scenes twice. The script had to be adapted. |
 | K10 | haze is fixed; **roofs and sand are open** | `0d30f1de` | A real change with the colour of haze is no data, unless the scene states its cloud. |
 | products 3, 4, 9, record 6, K21 | fixed | `e85ae2c0` | Heavy layers capture what they really need. A detector's finds are limited to 500 kB for each capture. |
 | record 2; record 10 | fixed | `936f7c38`; `2195acf1` | |
 | pool 8, record 5 | fixed | `e2e4957a` | |
 | K11, K12 | fixed, but for **a strip under cloud** | `8fb39dd3` | Each delivery lists its captures, at about 50 bytes each. |
-| K13, K16 to K20, K22, outside 6 to 8, 12, 13 | **open** | | K13 needs the last looks to be stored. The others were not tried. |
+| K17; K20 | fixed | `2dc81575`; `0977bbc8` | |
+| outside 6; 7; 8 and 12 | fixed | `edfdcbab`; `db479ab0`; `174ec339` | A nameless time zone with summer time is refused. |
+| outside 13 | fixed for opportunities; **open** in the planner | `57af35d4` | |
+| K18 | **half open** | `aeb0156d` | The log still calls a station's silent satellites its outage. |
+| K13, K16, K19, K22 | **open** | | K13 needs the last looks to be stored. Two rules for K16 [failed](own-processing.md). The others were not tried. |
 | products 5 | fixed | `a14243aa` | |
-| products 7 | `performance` is fixed; **`explain` is open** | `1be48383` | |
+| products 7 | fixed | `1be48383`, `79365748` | Reports have nine more bytes for each step. |
 | tools 8, products 10, 11, outside 4 | fixed | `5b1d9385` | A job that names its satellite is left out of a study, and counted. |
-| console 1 to 19, 21, 22 | **open** | | Not tried. |
+| console 1 to 17, 19, 21, 22 | fixed | `edfdcbab`, `e2881bfb`, `aeb0156d` | The map places nothing before its quote, which can take a minute. 13 to 15 were not replayed on real hosts. None has had an independent test. |
+| console 18 | **open** | | No fix was tried. Three simulated scenarios did not show it, so it has no expected failure. |
 
 ## The checks
 
@@ -91,23 +102,28 @@ The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --le
 | The upgrade under load, which failed now and then | fixed | `300f644a` | The record had no interval for a host's stop. |
 | The test of replaced sites, which failed once at `e6ae218d` | fixed | | [A prompted copy was not counted](bugs/a-prompted-copy-was-not-counted.md). |
 | K64, for a late capture | fixed | `8fb39dd3` | |
-| Tests that the store's bin has eased | **open** | `46eb11af` | By a second reading, three are still weaker than in 0.4.0. No real site is seen to empty its bin, the first reaction after an outage may take 900 s in place of 300, and only six seeds have a final deletion among their faults. |
+| Tests that the store's bin had eased | fixed | `f22d6151` | By a second reading they are as strict as in 0.4.0, but that each deletion in the cluster's test has two waits in place of one. |
 | The rest of K56 to K73, machines 4 | **open** | | |
-| K50, K76 | **open** | | They belong to the work on speed. |
+| K50 | **open** | | The day in daylight has a p95 of 187.9 minutes at `295d0056`. [One rule](the-tail-of-a-day-in-daylight.md) reached 184.9, and was taken back. |
+| K76 | **open** | | [The targets of speed are missed](the-leader-by-duty.md). |
+| Two tests that counted calls, of which one failed once | fixed | | They also counted the finalizers of other tests' garbage, or so we infer. `tests/calls.py` now stops the collector. |
 | K74, K75 | no bug | | |
 
 ## What independent testing found
 
 | test | at | finds | state |
 |---|---|---|---|
-| core | `08fb9c93` | 5 | 1 and 4, large steps that crashed sites, are fixed in `8eacbdf1` and `65a855ff`, at 10 ms for each 16 MB that a step takes. 3 and 5 are fixed. 2 is **half open:** the reader names the right sites, but is still admitted. |
-| clients | `08fb9c93` | 9 | 1 to 8 are fixed, in `273b7445`, `8f1f96a2`, `2cc14d19`, `34a31284` and `6a6ab018`. 9 is **half open:** a job from a file, STAPI or the API can still take an order's key. |
-| ops, the operator's tools | `08fb9c93` | 5 | 1 to 4 are fixed, in `b5b9ff73`, `63a00a5b` and `f982f9d5`. 5, a retired node that joins again, is **open.** |
-| pixels2, the fixes of products | `7491c7ea` | 8 | All are fixed, in `47b450ad`, `b781a140` and `ac05d213`. **Three cases of mixed scenes are open.** Those fixes have had no independent test. |
+| core | `08fb9c93` | 5 | 1 and 4, large steps that crashed sites, are fixed in `8eacbdf1` and `65a855ff`, at 10 ms for each 16 MB that a step takes. 3 and 5 are fixed. 2 is fixed in `0577b6eb`. |
+| clients | `08fb9c93` | 9 | 1 to 8 are fixed, in `273b7445`, `8f1f96a2`, `2cc14d19`, `34a31284` and `6a6ab018`. 9 is fixed in `b98c500f`, but for **a job and an order that come at the same moment.** |
+| ops, the operator's tools | `08fb9c93` | 5 | 1 to 4 are fixed, in `b5b9ff73`, `63a00a5b` and `f982f9d5`. 5 is fixed in `7dd98509`. |
+| pixels2, the fixes of products | `7491c7ea` | 8 | All are fixed, in `47b450ad`, `b781a140` and `ac05d213`. Three further cases of mixed scenes are fixed in `b0a2baa5`, which has had no independent test. |
 | store2, the fixes of stores and backups | `9b3eb3a6` | 6 | All are fixed in `9c7f76ff`. Three were new with the fixes, and two of those lost data. |
 | readers2, the fixes for readers, the pool and clients | `f982f9d5` | 7 | 2 and 3 were new with the fixes, and are fixed, as are 4 to 6 and two leads. Those fixes have had no independent test. 1 is the cost of pool 2 above, and 7 is clients 9. |
 | copies2, the fixes for copies and overload | `f982f9d5` | 2 | Both were new with the fixes, and are fixed: jobs for next week stopped the repair of copies, and urgent jobs took the repairs' turns. Those fixes have had no independent test. |
-| store3, the second fixes of restores and stores | `4fdc2f1e` | 5 | 1, 2, 3 and 5 are fixed. The script of 2 needs the new `--lost-store`. Those fixes have had no independent test. 2 was new with `9c7f76ff`. 4, a spared product and the logs of 0.4.0 alone, is **open.** |
+| store3, the second fixes of restores and stores | `4fdc2f1e` | 5 | 1, 2, 3 and 5 are fixed. The script of 2 needs the new `--lost-store`. 2 was new with `9c7f76ff`. 4 is fixed in `01af1d72`. |
+| t-fixes, the last fixes of `295d0056` | `295d0056` | 6 | All are fixed, in `cdde2eb4`, `158664e7`, `4c6ee42a`, `b0a2baa5`, `d6ff22c6` and `3abb716d`. |
+| t-data, the fixes for data and secrets | `db6d9ba3` | 4 | TDATA |
+| t-speed, the work on speed and the bound | `ae602ef8` | TSPEED |
 
 The fault check was run three times at `f982f9d5`, and **none of the runs held.** Seed 7741, with shared tiles, broke `trail` and `backup`, whose cause is [undone](bugs/cells-left-the-audit-trail.md), and `capture-terms` for record 9.
 Seed 77031 broke `capture-terms`, probably because its client overstated its wait. Seed 77032 broke `two-copies` for a product that the second site had logged as `kept`, which that rule does not read. None was run again.
@@ -115,7 +131,7 @@ At `e6ae218d`, seed 88101 with shared tiles held all 85 rules. So did seed 88102
 
 The swarm found two more, which are fixed: a restarted site took back a removed product (`9919d634`), and the fixes for sources let a node run an expired job's attempts again (`17357f44`).
 
-The work on the fixes showed five more bugs, which are **open:** a moved source whose reader finds no plan, cells that are admitted and then cancelled, an update of the orbits whose leader is lost after its commit, a piece of over 4 GB that the fleet file accepts, and green in a plug-in's past imagery.
+The work on the fixes showed six more bugs, which are **open:** a moved source whose reader finds no plan, cells that are admitted and then cancelled, an update of the orbits whose leader is lost after its commit, a piece of over 4 GB that the fleet file accepts, an outage that is announced 96 s ahead and is logged as a missed contact, and a shared tile that came an hour late after a reboot, with no failure of its own.
 
 # Results of release 0.4.0
 

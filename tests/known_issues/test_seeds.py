@@ -12,6 +12,7 @@ SEEDS = {
     "a try that reaches a busy leader late is taken for a fault of both sites": 100000001741394,
     "a site that has just woken logs a preview whose product has been deleted": 1000101012750005,
     "under two partitions at once, plan_broken names jobs that neither has touched": 100000100000750025,
+    "an outage that is announced 96 s ahead is logged as a missed contact": 1010000000202731000,
 }
 
 

@@ -265,6 +265,7 @@ def test_a_resolution_of_zero_is_refused_in_the_form_s_words(desk: DeskBehind) -
     page.get_by_label("Resolution").fill("0")
     expect(refusal := page.locator("#order-refusal")).not_to_be_empty()
     assert refusal.inner_text().startswith("Resolution (m): ")
+    assert "$.resolution_m" not in refusal.inner_text()
     page.get_by_label("Resolution").fill("")
     for label, day in (("From (UTC)", 9), ("Until (UTC)", 8)):
         page.get_by_label(label).fill(f"2027-01-0{day}T00:00")

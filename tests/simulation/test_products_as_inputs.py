@@ -109,6 +109,23 @@ def test_a_reader_that_waits_for_sites_out_of_reach_names_them(tmp_path: Path, k
     assert (figures["delivered"], figures["late"]) == (3, 1)
 
 
+@pytest.mark.parametrize("kind", ["isolate", "pause", "reboot"])
+def test_so_does_one_that_is_overdue_before_they_are_missed(tmp_path: Path, kind: Any) -> None:
+    """Only the wait itself then leads to a new plan. A leader that is cut off may first name just itself."""
+    stage = Reading(tmp_path, reader("west", deadline_s=1800, not_before_s=30), at_s=ARCHIVED_S - 30)
+    stage.run(ARCHIVED_S - 5)
+    holders = stage.record("west").delivery.sites
+    if kind == "isolate":
+        stage.isolate(*holders, for_s=3000)
+    else:
+        stage.strike(kind, *holders, for_s=3000)
+    stage.run(2900)
+    named = [set(it["about"]) for it in stage.all("failure", jobs=["joined"]) if it["node"] not in holders]
+    assert named and all(about >= set(holders) for about in named)
+    figures = stage.keeps_every_promise().figures
+    assert (figures["delivered"], figures["late"]) == (3, 1)
+
+
 def test_a_fault_that_sets_a_source_back_is_a_cause_for_its_reader_and_for_that_ones_reader(
     tmp_path: Path,
 ) -> None:

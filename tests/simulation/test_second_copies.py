@@ -25,6 +25,7 @@ from overfly.model.messaging.messages import (
     decode_telecommand,
     encode,
 )
+from overfly.model.ports import PIECES
 from overfly.satellite import copies
 from overfly.satellite.borrowing import Borrowing
 from overfly.satellite.core import SatelliteCore
@@ -355,9 +356,11 @@ def test_the_next_leader_supersedes_an_attempt_that_the_last_one_replaced(
     ]
 
 
+@pytest.mark.parametrize("is_row_lost", [False, True])
 def test_a_satellite_that_made_a_second_copy_forgets_the_job_once_its_own_is_gone(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_row_lost: bool
 ) -> None:
+    """A piece that is only set aside is reported, so word of the job's end comes. Without it, none ever does."""
     stage = Stage(tmp_path, long_wait(size_mb=100), policy="transfers.trail_s = 0")  # No relay has a copy.
     maker = stage.until("saved", step="cap")["node"]
     stage.run(600)
@@ -368,8 +371,15 @@ def test_a_satellite_that_made_a_second_copy_forgets_the_job_once_its_own_is_gon
     stage.until("stored", step="cap", attempt=1, **{"from": holder})
     stage.run(5)
     stage.strike("corrupt", holder)
-    stage.until("set_aside", node=holder)
-    stage.strike("blackout", holder, for_s=14 * HOUR_S)  # It never hears that the job has failed.
+    if is_row_lost:
+        machine = stage.world.machines[holder]
+        for key, _ in list(machine.disk.labels(PIECES)):
+            machine.disk.delete(PIECES, key)
+        machine.core.store.scrub()
+        assert stage.all("released", node=holder, why="corrupt")
+    else:
+        stage.until("set_aside", node=holder)
+    stage.strike("blackout", holder, for_s=14 * HOUR_S)
     stage.keeps_every_promise()
 
 

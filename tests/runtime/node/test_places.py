@@ -1,5 +1,6 @@
 """What tells a site's folder from a copy of it, on a machine whose `proc` and `sys` the test writes."""
 
+import hashlib
 import os
 import shutil
 from pathlib import Path
@@ -68,6 +69,16 @@ def test_a_device_may_have_another_number_after_a_reboot(
     moved = os.stat_result((*(found := machine.folder.stat())[:2], found.st_dev + 1, *found[3:]))
     monkeypatch.setattr(Path, "stat", lambda it, **how: moved if it == machine.folder else stat(it, **how))
     assert machine.is_in_place
+
+
+def test_a_folder_keeps_the_name_under_which_release_0_4_0_held_its_tenure(tmp_path: Path) -> None:
+    """Otherwise an upgrade would count as a move, and no deletion would go on without an operator."""
+    folder = Machine(tmp_path, CARD).folder
+    found = folder.stat()
+    device = tmp_path / f"sys/dev/block/{os.major(found.st_dev)}:{os.minor(found.st_dev)}"
+    (device / "diskseq").write_bytes(b"7\n")
+    named = (tmp_path / BOOT).read_bytes(), [b"7\n", b""], found.st_dev, found.st_ino, folder.resolve().parts
+    assert hashlib.sha256(repr(named).encode()).hexdigest()[:16] in places_of(folder, tmp_path)
 
 
 def test_a_card_that_is_changed_while_the_machine_runs_moves_nothing(tmp_path: Path) -> None:

@@ -40,7 +40,6 @@ from overfly.model.errors import NO_SUCH_PAGE
 from overfly.model.jobs.job import JobRecord
 from overfly.model.ports import Records
 from overfly.security.rejections import Rejections
-from overfly.security.sign_outs import SignOuts
 from overfly.security.tokens import Revoked, Tokens
 
 
@@ -64,7 +63,7 @@ def make_front(
     limited = Batches(with_confirmations(with_limits(paced)), paced, now)
     public = with_links(public_pages(site), with_limits(site), tokens)
     front = with_haste_curbed(guard(with_statuses(limited, records, archived), public, tokens, reject))
-    front = with_sessions(front, run, other_fleets_ports, tokens.hash_of, SignOuts(records))
+    front = with_sessions(front, run, other_fleets_ports, tokens.hash_of, tokens.sign_outs)
     return with_returns(explaining_loss(naming_awaited(front, awaited_sites), why_lost))
 
 

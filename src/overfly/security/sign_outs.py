@@ -3,11 +3,10 @@
     sessions/MARK    the numbers of the latest sessions of one token that have ended
 
 Numbers rise with the time of the sign-in. Once a token has `KEPT` of them, all earlier sessions count as ended too, so
-an entry has a fixed size. A site that has lost its majority goes by what it last read.
+an entry has a fixed size. `Tokens.holder` sees to it that the copy is as fresh as the tokens are.
 """
 
 import asyncio
-from contextlib import suppress
 
 from overfly.aio.bridge import awaited
 from overfly.model import codec
@@ -23,10 +22,14 @@ class SignOuts:
         self._records, self._turn = records, asyncio.Lock()
         self._ended: dict[str, list[int]] = {}
 
-    async def has_ended(self, mark: str, number: int) -> bool:
-        with suppress(Unavailable):
+    async def has_ended(self, mark: str, number: int, *, may_guess: bool = True) -> bool:
+        """If the site's copy cannot be read, go by what was last read, or raise `Unavailable` unless it `may_guess`."""
+        try:
             [entry] = await awaited(self._records.get_applied([SIGN_OUTS + mark]))
             self._take(mark, entry)
+        except Unavailable:
+            if not may_guess:
+                raise
         ended = self._ended.get(mark, [])
         return number in ended or (len(ended) == KEPT and number < ended[0])
 

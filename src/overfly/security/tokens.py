@@ -6,6 +6,8 @@
 - A new token works everywhere at once, because a site reads the records again before it rejects a token. A revoked
   one can read for up to `FRESH_WALL_S`, and can start no change. A site that cannot read the records accepts only the
   fleet's first token.
+- A session of the console that has been signed out counts as a revoked token. A read of the tokens brings the site's
+  own copy of the records up to date, so the sign-outs in that copy need no read of their own.
 - A change to the tokens is one compare-and-swap on the table that has its operator's own token. So once a revocation
   has been answered, no request of that operator changes any token, however far it had got. The same commit writes
   the change's entry in the audit trail. A site's changes take turns, since a commit that loses is replicated too.
@@ -25,7 +27,7 @@ import secrets
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -48,6 +50,7 @@ from overfly.model.calls.sessions import MARK_DIGITS
 from overfly.model.errors import InputError, NotFound, Refused, Unavailable
 from overfly.model.ports import Entry, Records
 from overfly.model.timeouts import POLL_WALL_S
+from overfly.security.sign_outs import SignOuts
 from overfly.security.token_table import KEY, ChangedQuota, Slot, Token, TokenTable
 
 FRESH_WALL_S = 1.0
@@ -126,7 +129,7 @@ class Tokens:
         upgrade: Upgrade = no_upgrade,
     ) -> None:
         self._records, self._wall, self._now, self._peek = records, wall, now, peek
-        self._upgrade = upgrade
+        self._upgrade, self.sign_outs = upgrade, SignOuts(records)
         self._initial_token = initial_token.encode()
         self._first_tokens = self._initial_token, (issued_token or initial_token).encode()
         self._table = TokenTable()
@@ -136,6 +139,8 @@ class Tokens:
         """This is made from the table when it is first asked for."""
         self._read_wall_s = -math.inf
         """When the read began that the table is from."""
+        self._failed_wall_s = -math.inf
+        """When a read last failed."""
         self._reading: asyncio.Task[bool] | None = None
         self._reading_since_wall_s = math.inf
         """The latest read, and when it began. That is never while it waits to begin."""
@@ -154,8 +159,28 @@ class Tokens:
         """Their revision in the records. A commit that expects it cannot follow a later change to any token."""
         return self._table.head.revision if self._table.head else 0
 
-    async def holder(self, token: bytes, max_age_wall_s: float = FRESH_WALL_S) -> Principal | None:
-        """Return whose token this is, or None if it is not valid. A holder may be `max_age_wall_s` out of date."""
+    async def holder(
+        self, token: bytes, max_age_wall_s: float = FRESH_WALL_S, session: int | None = None
+    ) -> Principal | None:
+        """Return whose token this is, or None if it is not valid. A holder may be `max_age_wall_s` out of date.
+
+        `session` is the number of the console's session in which the token came, which must not have ended.
+        The first token's session may go on reading while the records cannot be read, as the console is needed most
+        then. A change, which allows no age, may not.
+        """
+        holder = await self._holder_of_token(token, max_age_wall_s)
+        if holder is None or session is None:
+            return holder
+        may_guess = holder is FIRST_OPERATOR and max_age_wall_s > 0
+        if holder is FIRST_OPERATOR and not (
+            may_guess and self._wall() - self._failed_wall_s < max_age_wall_s
+        ):
+            with suppress(Unavailable) if may_guess else nullcontext():
+                await self._read(max_age_wall_s)
+        mark = hashlib.sha256(token).hexdigest()[:MARK_DIGITS]
+        return None if await self.sign_outs.has_ended(mark, session, may_guess=may_guess) else holder
+
+    async def _holder_of_token(self, token: bytes, max_age_wall_s: float) -> Principal | None:
         if any(hmac.compare_digest(token, first) for first in self._first_tokens):
             return FIRST_OPERATOR
         if len(token) in (0, 2 * FIRST_TOKEN_BYTES):
@@ -403,6 +428,7 @@ class Tokens:
                     await self._catch_up(head)
                     self._count, self._read_number, self._read_wall_s = count, number, began_wall_s
         except Unavailable:
+            self._failed_wall_s = self._wall()
             return False
         return True
 

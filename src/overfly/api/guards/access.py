@@ -33,6 +33,8 @@ from overfly.security.tokens import FRESH_WALL_S, Tokens
 STAPI = "/v1/stapi"
 ON_TOKEN = "on token"
 """The ASGI scope key of the server's callback, which is told the caller's name once a token or link is verified."""
+SESSION_NUMBER = "session number"
+"""The ASGI scope key of the number of the console's session, if the request's token came in one."""
 
 _READS_BY_POST = ("/v1/quotes", "/v1/order-quotes", "/v1/opportunities", f"{CATALOGUE}/search")
 _HOW = "send the token from endpoints.json as 'Authorization: Bearer <token>'"
@@ -53,9 +55,7 @@ def guard(app: ASGIApp, public: ASGIApp, tokens: Tokens, reject: Rejections) -> 
             scope["path"] = f"{STAPI}/"  # STAPI's own client asks for "/", whatever URL it is given.
         if not scope["path"].startswith(("/v1", "/metrics", CATALOGUE)):
             return await public({**scope, ON_TOKEN: on_token}, receive, send)
-        if (scope["method"] == "GET" or _is_job(scope)) and (
-            holder := tokens.presumed_holder(token_in(scope))
-        ):
+        if (scope["method"] == "GET" or _is_job(scope)) and (holder := _presumed_holder(scope, tokens)):
             scope["holder"] = holder
             if scope["method"] == "GET":
                 tokens.read_ahead()
@@ -65,7 +65,7 @@ def guard(app: ASGIApp, public: ASGIApp, tokens: Tokens, reject: Rejections) -> 
         asyncio.get_running_loop().call_soon(await starts.wait(name))
         if scope["holder"].is_read_only and scope["method"] != "GET":
             return await as_json(403, {"reason": "an observer's token may only read"})(scope, receive, send)
-        send_on = while_held(partial(tokens.holder, token_in(scope)), send)
+        send_on = while_held(partial(_holder, scope, tokens, FRESH_WALL_S), send)
 
         async def begin_if_valid(message: Message) -> None:
             """The answer to a read may have been long in the making, as when a product comes from another site."""
@@ -104,7 +104,7 @@ def guard_again(site: ASGIApp, tokens: Tokens, reject: Rejections) -> ASGIApp:
     """
 
     def is_presumed(scope: Scope) -> bool:
-        return tokens.presumed_holder(token_in(scope)) == cast(Principal, scope["holder"])
+        return _presumed_holder(scope, tokens) == cast(Principal, scope["holder"])
 
     async def guarded(scope: Scope, receive: Receive, send: Send) -> None:
         needs_no_read = _is_job(scope) and is_presumed(scope) and not scope[HAS_LEFT]()
@@ -143,7 +143,7 @@ def guard_again(site: ASGIApp, tokens: Tokens, reject: Rejections) -> ASGIApp:
 
     async def check_first(scope: Scope, receive: Receive, send: Send) -> None:
         async def is_waiting() -> bool:
-            return await scope[IS_WAITING]() and await is_held(partial(tokens.holder, token_in(scope), 0.0))
+            return await scope[IS_WAITING]() and await is_held(partial(_holder, scope, tokens, 0.0))
 
         max_age_wall_s = FRESH_WALL_S if scope["method"] == "GET" else 0.0
         answer = await _authenticate(scope, tokens, reject, max_age_wall_s) or site
@@ -158,12 +158,22 @@ def no_valid_token() -> Response:
     return as_json(401, {"reason": _HOW}, {"WWW-Authenticate": "Bearer"})
 
 
+async def _holder(scope: Scope, tokens: Tokens, max_age_wall_s: float) -> Principal | None:
+    """Return whose request this is, unless its token has been revoked or its session has ended."""
+    return await tokens.holder(token_in(scope), max_age_wall_s, scope.get(SESSION_NUMBER))
+
+
+def _presumed_holder(scope: Scope, tokens: Tokens) -> Principal | None:
+    """Nothing is presumed of a console's session, since the commit of a job would not notice its sign-out."""
+    return None if SESSION_NUMBER in scope else tokens.presumed_holder(token_in(scope))
+
+
 async def _authenticate(
     scope: Scope, tokens: Tokens, reject: Rejections, max_age_wall_s: float
 ) -> Response | None:
     """Note the holder of the request's token in `scope`. If there is none, return the response that says so."""
     try:
-        scope["holder"] = await tokens.holder(token_in(scope), max_age_wall_s)
+        scope["holder"] = await _holder(scope, tokens, max_age_wall_s)
     except Unavailable:
         return as_json(503, {"reason": UNSURE})
     if scope["holder"] is None:

@@ -11,7 +11,7 @@ from starlette.datastructures import MutableHeaders
 from starlette.responses import Response
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
-from overfly.api.guards.access import UNSURE, no_valid_token, token_in
+from overfly.api.guards.access import SESSION_NUMBER, UNSURE, no_valid_token, token_in
 from overfly.api.replies import as_json
 from overfly.model.calls.sessions import RUN, SESSION, Session
 from overfly.model.errors import Unavailable
@@ -52,6 +52,7 @@ def with_sessions(
                 return await sign_out(session.mark, number)
             if await sign_outs.has_ended(session.mark, number):
                 return no_valid_token()
+            scope[SESSION_NUMBER] = number  # The site may lag, and the session may yet end.
         MutableHeaders(scope=scope)["authorization"] = f"Bearer {token.decode('latin-1')}"
         return None
 

@@ -1,6 +1,6 @@
 # Every bug, by mechanism
 
-`scripts/bug_index.py` makes this list of 820 bugs from their pages.
+`scripts/bug_index.py` makes this list of 821 bugs from their pages.
 Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is the page to read first.
 
 - [Backup and restore](#backup-and-restore): 57
@@ -17,7 +17,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 - [Products on the ground](#products-on-the-ground): 48
 - [Retries and the API](#retries-and-the-api): 53
 - [Schedules and outages](#schedules-and-outages): 11
-- [Security](#security): 26
+- [Security](#security): 27
 - [The check and the tests](#the-check-and-the-tests): 35
 - [The console and reports](#the-console-and-reports): 28
 - [The object store and expiry](#the-object-store-and-expiry): 30
@@ -811,6 +811,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A revoked token got the rest of its download](revoked-download-went-on.md) | Security hole, crash or hang |
 | [A sign-out left its session valid](a-sign-out-left-its-session-valid.md) | Security hole, crash or hang |
 | [A station named `ca` ended every start](a-station-named-ca.md) | Security hole, crash or hang |
+| [An ended session was checked only on arrival](an-ended-session-was-checked-only-on-arrival.md) | Security hole, crash or hang |
 | [An invalid job froze the site that read it](slow-suggestion.md) | Security hole, crash or hang |
 | [An open console went on sending its token to whoever took the port](open-console-sent-its-token-to-strangers.md) | Security hole, crash or hang |
 | [Handshakes went to callers who were about to give up](handshakes-went-to-those-who-had-given-up.md) | Security hole, crash or hang |

@@ -82,11 +82,12 @@ class Cluster:
         return self.served
 
     def submit(self, since_s: float = 0, *, is_urgent: bool = False, begins_in_s: float = 0) -> bool:
-        if not self.bound.take(since_s, is_urgent=is_urgent):
+        if not self.bound.take(since_s, is_urgent=is_urgent, starts_in_s=begins_in_s):
             self.bound.note_turned_away(since_s)
             return False
-        key, plan = next(self._keys), SimpleNamespace(uplink_s=self.clock.now_s + begins_in_s)
-        record = SimpleNamespace(ended=False, expected_s=plan.uplink_s + LIFE_S)
+        key, start_s = next(self._keys), self.clock.now_s + begins_in_s
+        plan = SimpleNamespace(uplink_s=start_s * (begins_in_s > 7200))
+        record = SimpleNamespace(ended=False, start_s=start_s, expected_s=start_s + LIFE_S)
         self.jobs[key] = SimpleNamespace(record=record, live=SimpleNamespace(plan=plan))
         self.bound.give_back(key)
         return True

@@ -168,3 +168,65 @@ def test_the_sites_get_credits_only_for_the_room_that_there_is() -> None:
     routine, urgent = (cluster.bound.within(plenty, is_urgent=is_urgent) for is_urgent in (False, True))
     assert (routine.tries, urgent.tries) == (0, LEAST_BURST)
     assert math.isclose(routine.senior_wall_s, cluster.clock.now_s / SPEED)
+
+
+def test_jobs_that_wait_for_their_start_leave_room_for_others() -> None:
+    cluster = Cluster()
+    assert all(cluster.submit(begins_in_s=7000) for _ in range(200))
+    cluster.play(120, slow_share=1)
+    assert len(cluster.play(900, new_jobs=1)) >= 20
+
+
+def test_jobs_that_start_within_hours_take_turns_since_their_commands_leave() -> None:
+    cluster = overloaded()
+    cluster.play(LOOK_S)
+    assert sum(cluster.submit(begins_in_s=7000) for _ in range(100)) == LEAST_BURST
+
+
+def test_a_job_for_a_later_day_needs_no_room() -> None:
+    cluster = overloaded()
+    cluster.play(LOOK_S, new_jobs=100)
+    assert not cluster.submit()
+    assert cluster.submit(begins_in_s=86400)
+
+
+def test_after_an_outage_the_bound_is_not_below_what_is_under_way() -> None:
+    cluster = Cluster()
+    cluster.play(LOOK_S, new_jobs=200)
+    cluster.play(300)
+    cluster.lose_leader(for_s=1020)
+    assert 200 <= cluster.bound.most < 250
+    assert cluster.submit(is_urgent=True)
+    assert cluster.play(300, new_jobs=1)
+
+
+def test_after_an_outage_without_strain_a_batch_fills_the_bound_at_once() -> None:
+    cluster = busy()
+    cluster.lose_leader(for_s=LIFE_S)
+    assert 160 < len(cluster.play(LOOK_S, new_jobs=500)) < 1.4 * 160
+
+
+def test_turns_begin_if_hosts_are_strained_after_an_outage() -> None:
+    cluster = busy()
+    cluster.lose_leader(for_s=LIFE_S)
+    cluster.play(600, is_behind=True)
+    assert 0 < len(cluster.play(LOOK_S, new_jobs=500)) < 15
+
+
+@pytest.mark.parametrize("lagging", [0, 30])
+def test_turns_end_once_hosts_have_long_kept_up_and_the_bound_is_far_from_full(lagging: int) -> None:
+    cluster = overloaded()
+    for _ in range(POLICY.bound.lifted_after_s // 300 + 1):
+        cluster.play(300, new_jobs=1, lagging=lagging)
+        cluster.jobs.clear()
+    admitted = len(cluster.play(LOOK_S, new_jobs=500, lagging=lagging))
+    assert admitted <= LEAST_BURST if lagging else 40 < admitted < 100
+
+
+def test_urgent_jobs_get_in_on_hosts_that_keep_up_with_more_than_their_bound() -> None:
+    cluster = Cluster()
+    cluster.play(LOOK_S, new_jobs=200)
+    cluster.play(120, slow_share=1)
+    cluster.play(LOOK_S)
+    assert cluster.bound.most < 100 and not cluster.submit()
+    assert 0 < sum(cluster.submit(is_urgent=True) for _ in range(100)) <= 2 * LEAST_BURST

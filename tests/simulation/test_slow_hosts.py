@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from overfly.ground.network.calls import BUSY
 from overfly.ground.sequencer.booking.throttle import LEAST_BURST
 from overfly.model.calls.principal import FIRST_OPERATOR
 from overfly.simulation.machine import Machine
@@ -61,6 +62,18 @@ def test_a_job_that_a_slow_fleet_has_long_turned_away_is_refused_for_that_reason
     while (answer := stage.submit(FIRST_OPERATOR, [chain(deadline_s=3600)])[0]).code == 503:
         stall(stage, satellites(stage), 20, 60, 2)
     assert answer.is_refusal and answer.may_pass and "too slow" in answer.reason
+
+
+def test_hosts_that_keep_up_again_are_not_called_too_slow(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Machine, "is_in_cluster", True)
+    stage = Services(tmp_path, "dense")
+    stall(stage, satellites(stage), 20, 60, 8)
+    stage.run(1200)
+    jobs = [chain(f"job-{number}", size_mb=10, lon=10 * number) for number in range(12)]
+    answers = [stage.submit(FIRST_OPERATOR, [job])[0] for job in jobs]
+    assert {answer.reason for answer in answers if answer.code == 503} == {BUSY.reason}
 
 
 @pytest.mark.parametrize(("each_s", "gap_s", "times"), [(5, 60, 40), (400, 1300, 2)])

@@ -377,7 +377,7 @@ _SENTENCES = {
     Obstacle.NOT_RESERVED: "the plan that was to be repaired no longer holds its reservations",
     Obstacle.NOTHING_SOONER: "no sooner plan could be found",
     Obstacle.WOULD_OVERBOOK: "its data would take storage that other jobs have reserved",
-    Obstacle.OVERLOADED: "ground control has more jobs than it can plan",
+    Obstacle.OVERLOADED: "ground control gets more jobs than it admits just now",
     Obstacle.SLOW_HOSTS: "the satellites' hosts are too slow for the fleet's clock",
     Obstacle.OVERTAKEN: (
         "it takes so long to plan that other jobs have each time taken what its plan needed; split it"

@@ -13,8 +13,11 @@ work that is late makes more work. A cluster cannot slow its clock, so it must h
 | have satellites that are too slow | No new job has room, and repairs come at a trickle. |
 
 A job that ends makes room for the next, so admission follows the deliveries. Jobs that begin together do their work
-together, so plans also take turns (`booking/throttle.py`), at the rate that fills the bound in a job's life. These are
-the congestion window and the pacing of TCP (RFC 5681), with hosts that lag in the place of lost packets.
+together, so after a strain plans also take turns (`booking/throttle.py`), at the rate that fills the bound in a job's
+life. These are the congestion window and the pacing of TCP (RFC 5681), with hosts that lag in the place of lost packets.
+The turns end once the hosts have long kept up and the bound is far from full.
+
+A job is under way from shortly before its start. Until then it needs no room, and a turn only if its commands leave.
 
 The bound is lifted once nobody has had to wait for a while. It is kept in the records, so it outlasts a leader.
 """
@@ -38,6 +41,8 @@ _HOUR_S = 3600
 LOOK_S = 15
 """The hosts are looked at, and the jobs counted, no more often than this."""
 SAVE_S = 120
+SOON_S = 900
+"""A job counts as under way from this long before its start."""
 STEEPEST_FALL, CREEP, RETURN = -2, 1 / 8, 2
 """How often the bound can double in `doubling_s` as it falls, and its floor as that rises and as it returns.
 
@@ -63,9 +68,16 @@ class _Limits(codec.Extensible):
     """Where the floor began. It soon returns there once the hosts have recovered."""
     life_s: float = _HOUR_S
     """In this time there are as many turns as the bound has jobs."""
+    is_paced: bool = False
+    """Whether new jobs take turns, since the hosts have been strained."""
     spares_satellites: bool = False
-    """Whether the satellites have been strained since the bound began. Repairs then take turns, and go first."""
+    """Whether the satellites were among those hosts. Repairs then take turns too, and go first."""
     saved_s: float = -math.inf
+
+    @property
+    def kind(self) -> tuple[bool, ...]:
+        """A change of this is saved at once."""
+        return self.most < math.inf, self.is_paced, self.spares_satellites
 
     def start_at(self, jobs: float) -> None:
         self.most = self.floor = self.sound_floor = jobs
@@ -85,11 +97,13 @@ class Bound:
         self._gauge, self._throttle, self._policy = gauge, throttle, state.fleet.policy.bound
         self._limits, self._is_in_records = _Limits(), False
         self._under_way = self._coming = 0
-        """The jobs whose commands have left, and those that have been given room and are not yet saved."""
+        """The jobs that are under way, and those that have been given room and are not yet saved."""
         self._admitted = 0
         """The new jobs since the last look."""
         self._short_s = host.now()
         """When somebody last had to wait."""
+        self._lagged_s, self._keeps_up = host.now(), False
+        """When hosts last lagged or a repair waited, and whether that was before the last look."""
         self._too_slow_s = -math.inf
         """When the satellites were last too slow, or the bound began. It is halved only for a new trouble."""
         self._oldest_s = math.inf, -math.inf
@@ -99,20 +113,16 @@ class Bound:
     def most(self) -> float:
         return self._limits.most
 
-    @property
-    def spares_satellites(self) -> bool:
-        return self._limits.spares_satellites
-
     # New jobs
 
-    def take(self, since_s: float, *, is_urgent: bool) -> bool:
+    def take(self, since_s: float, *, is_urgent: bool, starts_in_s: float) -> bool:
         """Take room for a job that was first tried at `since_s`, if there is any. `give_back` must then follow.
 
         An urgent job may exceed the bound by a few. One that is not among the first in line gets room only if there
         is plenty.
         """
         is_first = is_urgent or self._host.now() - since_s >= SENIOR_SHARE * self._longest_wait_s
-        if self._room(is_urgent) < (1 if is_first else self._throttle.burst - 1):
+        if self._room(is_urgent, starts_in_s) < (1 if is_first else self._throttle.burst - 1):
             return False
         self._coming += 1
         self._throttle.take_for_new_job()
@@ -121,8 +131,8 @@ class Bound:
     def give_back(self, key: str) -> None:
         """Note that a job that has taken room is saved, or will not be."""
         self._coming -= 1
-        if key in self._jobs and self._counts(self._jobs[key]):
-            self._under_way, self._admitted = self._under_way + 1, self._admitted + 1
+        if (job := self._jobs.get(key)) and self._is_commanded(job):
+            self._under_way, self._admitted = self._under_way + self._is_under_way(job), self._admitted + 1
         else:
             self._throttle.give_back(is_repair=False)
 
@@ -141,21 +151,28 @@ class Bound:
         senior_wall_s = wait_wall_s if credit.tries else max(wait_wall_s, credit.senior_wall_s)
         return Credit(min(credit.tries, max(0, int(room)) * is_for_all), senior_wall_s)
 
-    def _room(self, is_urgent: bool) -> float:
+    def _room(self, is_urgent: bool, starts_in_s: float = 0) -> float:
         throttle = self._throttle
         if self.most < math.inf and self._state.is_too_slow:
             return 0
+        if starts_in_s > self._state.fleet.policy.transfers.far_ahead_s:
+            return math.inf
+        free = self.most - self._under_way - self._coming if starts_in_s <= SOON_S else math.inf
+        if is_urgent and self._keeps_up and self._limits.is_paced:
+            free = max(0, free)  # Jobs that came before the bound may exceed it by any number.
         borrowed = throttle.burst if is_urgent and not throttle.repairs else 0
-        return min(self.most - self._under_way - self._coming, throttle.spare) + borrowed
+        return min(free, throttle.spare) + borrowed
 
     @property
     def _longest_wait_s(self) -> float:
         (first_s, last_s), now_s = self._oldest_s, self._host.now()
         return now_s - first_s if now_s <= last_s + self._state.wall(CALL_WALL_S) else 0
 
-    def _counts(self, job: SavedJob) -> bool:
-        """A job costs next to nothing while its commands are held back for a later day or hour."""
+    def _is_commanded(self, job: SavedJob) -> bool:
         return not job.record.ended and job.live.plan.uplink_s <= self._host.now()
+
+    def _is_under_way(self, job: SavedJob) -> bool:
+        return self._is_commanded(job) and job.record.start_s <= self._host.now() + SOON_S
 
     # The bound itself
 
@@ -184,26 +201,38 @@ class Bound:
 
     def _look(self, past_s: float) -> None:
         limits, strain, now_s = self._limits, self._gauge.read(past_s), self._host.now()
-        under_way = list(filter(self._counts, self._jobs.values()))
+        under_way = list(filter(self._is_under_way, self._jobs.values()))
         self._under_way, admitted, self._admitted = len(under_way), self._admitted, 0
-        is_strained, before = strain.on_satellites or strain.on_ground, (self.most, limits.spares_satellites)
+        is_strained, before = strain.on_satellites or strain.on_ground, limits.kind
         if is_strained or self._throttle.repairs:
             self._short_s = now_s
+        self._keeps_up = not (is_strained or self._throttle.repairs or strain.pressure >= 1)
         if past_s and not is_strained:
             self._note_borne(admitted, past_s)
         if self.most == math.inf and is_strained:
             self._begin()
         elif now_s > self._short_s + self._policy.lifted_after_s:
-            limits.most, limits.spares_satellites = math.inf, False
+            limits.most = math.inf
         elif self.most < math.inf:
             self._adapt(strain, past_s, is_failing=self._is_failing(strain, under_way))
+        self._pace(strain)
+        if limits.kind != before or now_s >= limits.saved_s + SAVE_S:
+            self._save()
+
+    def _pace(self, strain: Strain) -> None:
+        limits, now_s = self._limits, self._host.now()
+        if not self._keeps_up:
+            self._lagged_s = now_s
+        has_recovered = now_s > self._lagged_s + self._policy.lifted_after_s
+        if self.most == math.inf or (has_recovered and self._under_way < self.most / 2):
+            limits.is_paced = limits.spares_satellites = False
+        limits.is_paced |= strain.on_satellites or strain.on_ground
         limits.spares_satellites |= strain.on_satellites
         trickle = self._policy.trickle * self._satellites
         rate = trickle if self._state.is_too_slow else max(trickle, self.most * _HOUR_S / limits.life_s)
-        self._throttle.go_on_at(rate, limits_repairs=limits.spares_satellites)
-        is_news = (before[0] < math.inf, before[1]) != (self.most < math.inf, limits.spares_satellites)
-        if is_news or now_s >= limits.saved_s + SAVE_S:
-            self._save()
+        self._throttle.go_on_at(
+            rate if limits.is_paced else math.inf, limits_repairs=limits.spares_satellites
+        )
 
     def _note_borne(self, admitted: int, past_s: float) -> None:
         limits = self._limits
@@ -247,8 +276,9 @@ class Bound:
             limits.floor *= factor ** (RETURN if is_returning else CREEP * is_all_used)
         elif self._under_way <= limits.most + self._throttle.burst:
             limits.floor = max(least, limits.floor / factor)
-        if strain.pressure < 1 and not self._throttle.repairs:
-            limits.floor = max(limits.floor, min(limits.borne, self._under_way))
+        if self._keeps_up:  # After a strain, jobs show that they are borne only with time.
+            borne = min(limits.borne, self._under_way) if limits.is_paced else self._under_way
+            limits.floor = max(limits.floor, borne)
         pace = min(float(is_all_used), max(STEEPEST_FALL, 1 - strain.pressure))
         limits.most = max(limits.floor, limits.most * factor**pace)
 

@@ -1,4 +1,4 @@
-"""Hands out the *turns* that plans take while a cluster has a bound. `admission/bound.py` sets their rate.
+"""Hands out the *turns* that plans take after a cluster's hosts have been strained. `admission/bound.py` sets their rate.
 
 A plan that is made for late nodes breaks like the one before it, and its commands and transfers make them later still.
 When they keep up again, all that has waited would come at once, and overload them anew. So once the satellites have
@@ -62,7 +62,8 @@ class Throttle:
         since_s = now_s - 2 * self._state.fleet.policy.repair.min_gap_s
         self._sent_back_s = {key: at_s for key, at_s in self._sent_back_s.items() if at_s > since_s}
         has_come = self._rate * (now_s - self._counted_s) / _HOUR_S
-        self._turns = min(self.burst, self._turns + has_come) if self._rate < math.inf else 0
+        owned = max(-self.burst, self._turns)  # Jobs that needed no room may have borrowed any number.
+        self._turns = min(self.burst, owned + has_come) if self._rate < math.inf else 0
         self._rate, self._counted_s, self.limits_repairs = rate, now_s, limits_repairs
 
     def take_for_new_job(self) -> None:

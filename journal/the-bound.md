@@ -28,8 +28,9 @@ The ten minutes that include the leader's kill had 33%. The bound never began th
 
 `admission/bound.py` has the rules. They apply only in a cluster, since one host slows its clock.
 
-- One number bounds the jobs whose commands have left, and sets the rate at which plans take turns. It begins at 1.25 times what the hosts bore before.
+- One number bounds the jobs that have started or start within 15 minutes, and sets the rate at which plans take turns. It begins at 1.25 times what the hosts bore before.
 - Slow satellites begin it, as does a leader or shard whose news waits over half a second for two fifths of the time. So do 15 minutes without a leader, if the cluster was busy.
+- Plans take turns only once hosts have been strained, and until those have kept up for half an hour and the bound is under half full. Without turns, the bound is at least what is under way.
 - It is written to the records every two minutes.
 - It sinks only while plans fail: when satellites are strained, when they lag and repairs take every turn, or when ground control is behind and a fifth of the jobs are overdue. Afterwards it returns quickly.
 - The sites get no credits beyond its room. In one pair with slow shards, 20 tries a second then reached the leader, against 120. While it has room, tries for a shard that is behind still come.
@@ -44,6 +45,9 @@ It replaces the throttle's own rules for the rate. The throttle now only hands o
 | Ground control counts as strained when news waits a quarter of a second | A full leader always waits that long. The bound sank to 80, and 219 jobs were admitted against 304. |
 | The bound sinks whenever a shard is half a second behind | The shard was as far behind with 90 jobs as with 400. A pair delivered 504 jobs against 672, and served none sooner. |
 | The floor only creeps back after it has sunk | After kills, the rate stayed below the demand for an hour on hosts that kept up, and jobs were refused. |
+
+The first version counted every job whose commands had left, and had turns whenever it had a bound. That [shut jobs out of calm clusters](bugs/the-bound-shut-jobs-out-of-a-calm-cluster.md). The figures on this page are of that version.
+After a strain the bound still begins from the mean, and not from what is under way, since a batch that has just come may be what strained the hosts.
 
 ## Slow shards
 
@@ -78,4 +82,5 @@ The main job is no cluster, and has no bound. Its three busiest hours, simulated
 
 - That overload feeds on itself in the leader. It swings, with the period of a job's life or two.
 - That fewer jobs relieve a shard that is behind. It works in larger batches then, and the jobs that are left are the large ones.
+- That a job costs as much before its start as after it, and that a time without a leader says anything about the hosts.
 - That a bound on the number makes one on the rate needless.

@@ -72,7 +72,7 @@ def test_hosts_that_keep_up_again_are_not_called_too_slow(
     stall(stage, satellites(stage), 20, 60, 8)
     stage.run(1200)
     jobs = [chain(f"job-{number}", size_mb=10, lon=10 * number) for number in range(12)]
-    answers = [stage.submit(FIRST_OPERATOR, [job])[0] for job in jobs]
+    answers = stage.submit(FIRST_OPERATOR, jobs)  # At once, so that they reach the leader.
     assert {answer.reason for answer in answers if answer.code == 503} == {BUSY.reason}
 
 

@@ -14,8 +14,8 @@ work that is late makes more work. A cluster cannot slow its clock, so it must h
 
 A job that ends makes room for the next, so admission follows the deliveries. Jobs that begin together do their work
 together, so after a strain plans also take turns (`booking/throttle.py`), at the rate that fills the bound in a job's
-life. These are the congestion window and the pacing of TCP (RFC 5681), with hosts that lag in the place of lost packets.
-The turns end once the hosts have long kept up and the bound is far from full.
+life. These are the congestion window and the pacing of TCP (RFC 5681), with hosts that lag in the place of lost
+packets. The turns end once the hosts have long kept up and the bound is far from full.
 
 A job is under way from shortly before its start. Until then it needs no room, and a turn only if its commands leave.
 

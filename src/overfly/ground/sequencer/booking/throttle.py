@@ -1,4 +1,4 @@
-"""Hands out the *turns* that plans take after a cluster's hosts have been strained. `admission/bound.py` sets their rate.
+"""Hands out the *turns* that plans take after a strain on a cluster's hosts. `admission/bound.py` sets their rate.
 
 A plan that is made for late nodes breaks like the one before it, and its commands and transfers make them later still.
 When they keep up again, all that has waited would come at once, and overload them anew. So once the satellites have

@@ -68,11 +68,11 @@ class _Limits(codec.Extensible):
     """Where the floor began. It soon returns there once the hosts have recovered."""
     life_s: float = _HOUR_S
     """In this time there are as many turns as the bound has jobs."""
-    is_paced: bool = False
-    """Whether new jobs take turns, since the hosts have been strained."""
     spares_satellites: bool = False
-    """Whether the satellites were among those hosts. Repairs then take turns too, and go first."""
+    """Whether the satellites have been strained since the turns began. Repairs then take turns, and go first."""
     saved_s: float = -math.inf
+    is_paced: bool = False
+    """Whether new jobs take turns, since some hosts have been strained."""
 
     @property
     def kind(self) -> tuple[bool, ...]:
@@ -226,8 +226,8 @@ class Bound:
         has_recovered = now_s > self._lagged_s + self._policy.lifted_after_s
         if self.most == math.inf or (has_recovered and self._under_way < self.most / 2):
             limits.is_paced = limits.spares_satellites = False
-        limits.is_paced |= strain.on_satellites or strain.on_ground
         limits.spares_satellites |= strain.on_satellites
+        limits.is_paced |= limits.spares_satellites or strain.on_ground
         trickle = self._policy.trickle * self._satellites
         rate = trickle if self._state.is_too_slow else max(trickle, self.most * _HOUR_S / limits.life_s)
         self._throttle.go_on_at(

@@ -1,6 +1,6 @@
 # Every bug, by mechanism
 
-`scripts/bug_index.py` makes this list of 821 bugs from their pages.
+`scripts/bug_index.py` makes this list of 822 bugs from their pages.
 Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is the page to read first.
 
 - [Backup and restore](#backup-and-restore): 57
@@ -15,7 +15,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 - [Orders and the catalogue](#orders-and-the-catalogue): 80
 - [Planning and repair](#planning-and-repair): 90
 - [Products on the ground](#products-on-the-ground): 48
-- [Retries and the API](#retries-and-the-api): 53
+- [Retries and the API](#retries-and-the-api): 54
 - [Schedules and outages](#schedules-and-outages): 11
 - [Security](#security): 27
 - [The check and the tests](#the-check-and-the-tests): 35
@@ -739,6 +739,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Paced batches, and batches that accept offers, gave up jobs that would have fitted](batches-gave-jobs-up.md) | Other broken promise |
 | [STAPI answered 500 for the last date there is](stapi-failed-at-the-last-date.md) | Other broken promise |
 | [Some 503 had no `Retry-After`](some-503-had-no-retry-after.md) | Other broken promise |
+| [The bound shut jobs out of a calm cluster](the-bound-shut-jobs-out-of-a-calm-cluster.md) | Other broken promise |
 | [The client misread answers](the-client-misread-answers.md) | Other broken promise |
 | [The pool of a run forgot an order's first try](the-pool-forgot-a-first-try.md) | Other broken promise |
 | [Too many signs of life](too-many-signs-of-life.md) | Other broken promise |

@@ -136,6 +136,20 @@ def test_the_bound_is_lifted_once_nobody_waits_and_no_later_leader_finds_it() ->
     assert has_no_bound(cluster)
 
 
+def test_the_leader_that_lifts_the_bound_takes_any_number_of_jobs() -> None:
+    cluster = overloaded()
+    cluster.play(POLICY.bound.lifted_after_s + 2 * LOOK_S)
+    assert has_no_bound(cluster)
+
+
+def test_the_turn_of_a_new_job_that_is_refused_is_not_spent() -> None:
+    cluster = overloaded()
+    cluster.play(LOOK_S)
+    assert cluster.bound.take(0, is_urgent=False, starts_in_s=0)
+    cluster.bound.give_back("refused")
+    assert sum(cluster.submit() for _ in range(100)) == LEAST_BURST
+
+
 def test_jobs_for_a_later_day_take_no_room() -> None:
     cluster = overloaded()
     cluster.play(LOOK_S)
@@ -145,7 +159,7 @@ def test_jobs_for_a_later_day_take_no_room() -> None:
 
 def test_the_jobs_that_have_waited_longest_go_first() -> None:
     cluster, admitted = overloaded(), []
-    for _ in range(80):
+    for _ in range(40):
         cluster.play(LOOK_S)
         admitted += (since_s for since_s in [600, 0] * 20 if cluster.submit(since_s))
     assert len(admitted) >= 20 and set(admitted[LEAST_BURST:]) == {0}

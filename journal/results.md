@@ -123,7 +123,7 @@ The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --le
 | store3, the second fixes of restores and stores | `4fdc2f1e` | 5 | 1, 2, 3 and 5 are fixed. The script of 2 needs the new `--lost-store`. 2 was new with `9c7f76ff`. 4 is fixed in `01af1d72`. |
 | t-fixes, the last fixes of `295d0056` | `295d0056` | 6 | All are fixed, in `cdde2eb4`, `158664e7`, `4c6ee42a`, `b0a2baa5`, `d6ff22c6` and `3abb716d`. |
 | t-data, the fixes for data and secrets | `db6d9ba3` | 4 | All are fixed, in `b4e8cfe6`, `8ad3ca05` and `efaa427e`, and their scripts hold. 2 was new with `58050444`, and lost data. A job from the console now waits for a read of the tokens. Those fixes have had no independent test. |
-| t-speed, the work on speed and the bound | `ae602ef8` | TSPEED |
+| t-speed, the work on speed and the bound | `ae602ef8` | 3 | All were new with the bound: it turned jobs away from a cluster that was idle. They are fixed up to `39d3dbd6`, which has had no independent test, and their scripts hold. That of find 2 may no longer begin a bound. Two fault checks held, one under `hosts`. |
 
 The fault check was run three times at `f982f9d5`, and **none of the runs held.** Seed 7741, with shared tiles, broke `trail` and `backup`, whose cause is [undone](bugs/cells-left-the-audit-trail.md), and `capture-terms` for record 9.
 Seed 77031 broke `capture-terms`, probably because its client overstated its wait. Seed 77032 broke `two-copies` for a product that the second site had logged as `kept`, which that rule does not read. None was run again.

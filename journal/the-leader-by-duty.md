@@ -73,6 +73,23 @@ The four changes are these. Only the first was measured by itself, by switching 
 - A job's progress and its history pass through the sequencer as bytes (`e9b96a11`, `ae8cfbda`). They are a part of the records' 10%.
 - A plan's spans and the slips are summed without a Python call for each item (`80dcfc20`).
 
+## In turn with release 0.4.0
+
+These are the same four hours at the peak, three runs each in turn. The later version has all that was kept, and one more rule of the planner, which was then taken out. No job was late or failed, and every check held.
+
+| | `08fb9c93` | later |
+|---|---|---|
+| speed, asked for 240 | 176, 178, 169 | 176, 197, 177 |
+| p95, min | 77.7, 76.9, 81.1 | 76.8, 76.8, 78.1 |
+| refused of 2,123 | 4, 4, 4 | 5, 3, 3 |
+| all processor time, s | 2,197, 2,241, 2,374 | 2,225, 1,973, 2,175 |
+| the leader's, s | 62, 66, 69 | 62, 56, 63 |
+| the shards', s | 126, 125, 128 | 110, 93, 104 |
+| the planners', s | 393, 407, 462 | 390, 338, 390 |
+| the time for which other tenants held the cores, s | 1, 3, 29 | 53, 4, 43 |
+
+**Only the shards' gain, of 13 to 26%, is larger than the noise.** The leader's is 0 to 15%, and the speed's 0 to 11%.
+
 AFTER
 
 ## What stands in the way

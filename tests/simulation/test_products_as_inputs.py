@@ -94,33 +94,23 @@ def test_a_reader_is_admitted_if_a_third_site_has_taken_the_product_over(tmp_pat
 
 
 @pytest.mark.parametrize("kind", ["isolate", "pause", "reboot"])
-def test_a_reader_that_waits_for_sites_out_of_reach_names_them(tmp_path: Path, kind: Any) -> None:
-    stage = Reading(tmp_path, reader("west", deadline_s=1800, not_before_s=900), at_s=ARCHIVED_S - 900)
-    stage.run(ARCHIVED_S - 600)
+@pytest.mark.parametrize(("admitted_s", "lost_s"), [(900, 600), (30, 5)], ids=["missed", "overdue"])
+def test_a_reader_that_waits_for_sites_out_of_reach_names_them(
+    tmp_path: Path, kind: Any, admitted_s: float, lost_s: float
+) -> None:
+    """Both times count back from its start. If it is overdue before the sites are missed, only its wait leads to a
+    new plan, and a leader that is cut off may first name just itself."""
+    job = reader("west", deadline_s=1800, not_before_s=admitted_s)
+    stage = Reading(tmp_path, job, at_s=ARCHIVED_S - admitted_s)
+    stage.run(ARCHIVED_S - lost_s)
     holders = stage.record("west").delivery.sites
     if kind == "isolate":
         stage.isolate(*holders, for_s=3000)
     else:
         stage.strike(kind, *holders, for_s=3000)
     stage.run(2900)
-    named = [set(it["about"]) for it in stage.all("failure", jobs=["joined"])]
-    assert named and all(about >= set(holders) for about in named)
-    figures = stage.keeps_every_promise().figures
-    assert (figures["delivered"], figures["late"]) == (3, 1)
-
-
-@pytest.mark.parametrize("kind", ["isolate", "pause", "reboot"])
-def test_so_does_one_that_is_overdue_before_they_are_missed(tmp_path: Path, kind: Any) -> None:
-    """Only the wait itself then leads to a new plan. A leader that is cut off may first name just itself."""
-    stage = Reading(tmp_path, reader("west", deadline_s=1800, not_before_s=30), at_s=ARCHIVED_S - 30)
-    stage.run(ARCHIVED_S - 5)
-    holders = stage.record("west").delivery.sites
-    if kind == "isolate":
-        stage.isolate(*holders, for_s=3000)
-    else:
-        stage.strike(kind, *holders, for_s=3000)
-    stage.run(2900)
-    named = [set(it["about"]) for it in stage.all("failure", jobs=["joined"]) if it["node"] not in holders]
+    unheard = holders if lost_s == 5 else ()
+    named = [set(it["about"]) for it in stage.all("failure", jobs=["joined"]) if it["node"] not in unheard]
     assert named and all(about >= set(holders) for about in named)
     figures = stage.keeps_every_promise().figures
     assert (figures["delivered"], figures["late"]) == (3, 1)

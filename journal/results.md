@@ -128,6 +128,7 @@ The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --le
 The fault check was run three times at `f982f9d5`, and **none of the runs held.** Seed 7741, with shared tiles, broke `trail` and `backup`, whose cause is [undone](bugs/cells-left-the-audit-trail.md), and `capture-terms` for record 9.
 Seed 77031 broke `capture-terms`, probably because its client overstated its wait. Seed 77032 broke `two-copies` for a product that the second site had logged as `kept`, which that rule does not read. None was run again.
 At `e6ae218d`, seed 88101 with shared tiles held all 85 rules. So did seed 88102, with `[ground]` and two shards.
+At `32aff4da`, before the last fixes of the bound, all four runs held: seeds 99201 with shared tiles, 99202 with `[ground]`, 99203 under `hosts`, and 99204 with weather.
 
 A second reading of the tests that had changed since `295d0056` found five weaker than before, each by a mutation. All are as strict again. Two assertions of the throttle, that the rate of admission falls under strain, no longer hold, and the tests now check that the bound falls.
 

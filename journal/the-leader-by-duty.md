@@ -62,7 +62,7 @@ Unless it says otherwise, each line is three runs in turn of the reference day's
 | Four changes to the leader, on top of that one: see below | CPU 100, 86, 84 s. Speed 119, 161, 169. | CPU 78, 78, 76 s. Speed 157, 159, 169. | yes |
 | Twelve planner workers in place of eight (`64d93997`) | Speed 178, 185, 167. Planners 428, 413, 467 s. | Speed 164, 180, 171. Planners 501, 478, 516 s. | no, removed in `a6b1b138` |
 | Satellites pinned to cores, or in the kernel's batch class, switched during one day | | no change | no, never committed |
-| [Three rules that end a search sooner](the-planners-cost.md#what-changes-plans) | | 7 to 17% off planning's p99 | yes |
+| [Three rules that end a search sooner](the-planners-cost.md#what-changes-plans) | | 7 to 17% off planning's p99, in simulated days | yes, but for one limit |
 | [Less work in the shards](what-a-shard-spends.md) | | a quarter off their core | yes |
 | [Fewer wake-ups of satellites](cold-caches.md) | | about 3% off their time | yes |
 
@@ -90,7 +90,28 @@ These are the same four hours at the peak, three runs each in turn. The later ve
 
 **Only the shards' gain, of 13 to 26%, is larger than the noise.** The leader's is 0 to 15%, and the speed's 0 to 11%.
 
-AFTER
+## After
+
+`aac77bfb` played the whole day as before, on the same machine, with three simulations beside it. This is one run, hours after the first, and that one also bore a sampler and more neighbours.
+So the differences are larger than the runs in turn support. The check held.
+
+| | before | after | target |
+|---|--:|--:|--:|
+| mean speed, asked for 240 | 207 | **229** | 240 |
+| wall time; its limit, s | 492; 258 | 448; 215 | |
+| p50 / p95 / p99, min | 41.0 / 71.5 / 98.6 | 39.9 / **69.5** / 97.9 | 65 |
+| refused, late, failed | 14, 0, 0 | 15, 0, 0 | |
+| all processor time, s | 8,127 | 6,873 | |
+| the leader's | 258 | **202** | 160 |
+| the satellites'; planners'; shards'; API's | 4,408; 1,343; 385; 576 | 3,736; 1,045; 291; 536 | |
+| the leader computes; waits for a core; is idle | 49%; 12%; 30% | 44%; 11%; 42% | |
+| admission and commands: half; 90%; 99%; last, min | 2.9; 7.5; 14.0; 20.6 | 2.5; 5.1; 8.3; 11.7 | |
+| repair: 90%; 99%; last, min | 2.9; 39.3; 112.9 | 1.9; 35.9; 86.7 | |
+| the slowest 1% that were repaired | 93% | 87% | |
+| a submission: typical; slowest 1%, ms | 74; 2,177 | 86; 1,197 | |
+
+The other phases are much as before. The limit is now all processor time over 32 cores, and no longer the leader's thread. The busiest process is a planner, with 239 s.
+No whole day was played at speed 120 on real processes.
 
 ## What stands in the way
 

@@ -42,7 +42,7 @@ I had expected most from stopping at a plan that is quick enough. But quick jobs
 With the first two rules, one simulated p95 went from 63.0 to 61.5 minutes on the public map, and another from 70.6 to 72.9 on map 7, with one refusal more. Ground control changed between
 those runs, and 520 jobs cannot resolve a minute. So it is not shown that p95 holds. The first two changed one of 46 seeds of the swarm.
 
-The first three rules have since been played on whole simulated days, one run each, without them (`657966a5`) and with them. They are now in, and the last two are not.
+The first three rules have since been played on whole simulated days, one run each, without them (`657966a5`) and with them. The last two were not built.
 
 | day | p95, min | refused | planning p99, ms | the simulation's CPU, s |
 |---|--:|--:|--:|--:|
@@ -51,6 +51,9 @@ The first three rules have since been played on whole simulated days, one run ea
 | map 32 | 75.3; 73.4 | 102; 103 | 266; 222 | 2,502; 2,378 |
 
 So p95 rises on no map, at the cost of four more refusals in 27,000 jobs, and one more late job on map 31. `overfly check` held on all three days with the rules.
+
+The limit of seven trials was then taken out again, since with it an urgent job no longer passed a queue of large ones in `tests/planning/test_sharing.py`. The rest is in.
+Without that limit, the reference day has a p95 of 63.6 minutes, with 11 refused and 0 late, and map 31 has 79.4, with 127 refused and 2 late. Planning's p99 is 154 and 300 ms. Map 32 has no such figures.
 
 ## What lost, or was not built
 

@@ -106,6 +106,7 @@ The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --le
 | The rest of K56 to K73, machines 4 | **open** | | |
 | K50 | **open** | | The day in daylight has a p95 of 187.9 minutes at `295d0056`. [One rule](the-tail-of-a-day-in-daylight.md) reached 184.9, and was taken back. |
 | K76 | **open** | | [The targets of speed are missed](the-leader-by-duty.md). |
+| The pool's seeded test, which failed once at `be5bfc6d` | fixed | | The pool paused for a real quarter of a second after a lost call, which can be a day of that test's world, so an order missed its deadline. It failed 4 of about 1,600 runs, and none of about 1,400 with that pause as one turn. |
 | Two tests that counted calls, of which one failed once | fixed | | They also counted the finalizers of other tests' garbage, or so we infer. `tests/calls.py` now stops the collector. |
 | K74, K75 | no bug | | |
 

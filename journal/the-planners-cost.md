@@ -53,7 +53,7 @@ The first three rules have since been played on whole simulated days, one run ea
 So p95 rises on no map, at the cost of four more refusals in 27,000 jobs, and one more late job on map 31. `overfly check` held on all three days with the rules.
 
 The limit of seven trials was then taken out again, since with it an urgent job no longer passed a queue of large ones in `tests/planning/test_sharing.py`. The rest is in.
-Without that limit, the reference day has a p95 of 63.6 minutes, with 11 refused and 0 late, and map 31 has 79.4, with 127 refused and 2 late. Planning's p99 is 154 and 300 ms. Map 32 has no such figures.
+Without that limit, the reference day has a p95 of 63.6 minutes, with 11 refused and 0 late, and map 31 has 79.4, with 127 refused and 2 late. Planning's p99 is 154 and 300 ms. Map 32 has 73.4, with 101 refused and none late. The check held on all three.
 
 ## What lost, or was not built
 

@@ -7,7 +7,7 @@ from datetime import UTC, datetime, timedelta
 import pytest
 from msgspec.structs import replace
 
-from overfly.desk import progress
+from overfly.desk import desk_pool, progress
 from overfly.desk.books import Duty, area_key
 from overfly.desk.crowding import Crowding
 from overfly.model import codec
@@ -22,6 +22,13 @@ from tests.desk.test_clerk import played
 from tests.desk.world import World
 
 CUTS = [Cut((Tile(0.01, 0.01),), (0, 0, 0.1, 0.2), 100)]
+
+
+@pytest.fixture(autouse=True)
+def pauses_of_one_tick(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The world's time is the turns of its loop. A real pause could last a day of it."""
+    for pause in ("BEAT_WALL_S", "SILENT_WALL_S"):
+        monkeypatch.setattr(desk_pool, pause, 0)
 
 
 class MergingWorld(World):

@@ -53,6 +53,7 @@ from overfly.runtime.durable import replacing_files, write_durably
 from overfly.runtime.etcd.owner import Owner
 from overfly.runtime.ipn_numbers import has_numbering, note_joined, note_numbering
 from overfly.runtime.migrations.descriptions import founding_fleet, id_of_unnamed_cluster, upgraded_world
+from overfly.runtime.real_load import require_carried
 from overfly.runtime.same_world import describe_world
 from overfly.security.tokens import new_first_token
 from overfly.security.trust import (
@@ -187,6 +188,7 @@ def create(folder: Path, fleet_path: Path, cluster: Cluster) -> HostBundle:
     """Write the operator's bundle for a new cluster, with every host's bundle inside it."""
     if folder.exists() and (not folder.is_dir() or any(folder.iterdir())):
         raise InputError(f"{folder}: is not empty; name a new folder, or use `overfly cluster update`")
+    require_carried(load_fleet(fleet_path), cluster.speed, fleet_path)
     return _issue(folder, fleet_path, replace(cluster, id=secrets.token_hex(8)), new_first_token())
 
 
@@ -246,6 +248,8 @@ def update(
             f"{fleet_path}: leaves out {', '.join(forgotten)}, which joined the fleet after its start; edit a copy of "
             "the file that added them, or name each as --give-up"
         )
+    if is_other_world:
+        require_carried(fleet, cluster.speed, fleet_path)
     if is_named or is_other_world:
         stated_s = max(time.time(), cluster.stated_s + 1)
         cluster = replace(cluster, fleet_stated=datetime.fromtimestamp(stated_s, UTC))

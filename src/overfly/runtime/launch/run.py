@@ -28,6 +28,7 @@ from overfly.runtime.launch.clients import Clients
 from overfly.runtime.launch.local import claim, deploy_locally, renew_credentials, until_signalled
 from overfly.runtime.launch.up import publish_endpoints
 from overfly.runtime.layout import Folders
+from overfly.runtime.real_load import require_carried
 from overfly.runtime.shipping.stock import published_plan
 from overfly.workloads.changes import changes_to_play, versions_of
 from overfly.workloads.faults import Fault, read_faults, read_variation
@@ -64,6 +65,7 @@ class _Run:
         self._usage = Usage()
         self._on_status, self._aim, self._held = on_status, aim, held
         fleet = load_fleet(scenario.fleet_path)
+        require_carried(fleet, speed, scenario.fleet_path)
         workload = read_workload(scenario.workload_path)
         changes, pooled_on = changes_to_play(scenario.changes_path, fleet), scenario.pooled_on(fleet)
         self._versions = versions_of(changes)

@@ -54,6 +54,12 @@ from overfly.runtime.migrations.descriptions import upgraded_state
 from overfly.runtime.migrations.folders import check_format, mark_format, take_over
 from overfly.runtime.node.operator_log import OPERATOR_LOG
 from overfly.runtime.overrun import FASTEST
+from overfly.runtime.real_load import (
+    require_carried,
+    require_pieces_carried,
+    require_speed_carried,
+    top_speed,
+)
 from overfly.runtime.recorded_fleet import require_store_kept
 from overfly.runtime.same_world import describe_file, describe_world
 from overfly.runtime.shipping.stock import drop_tables
@@ -118,6 +124,10 @@ def up(
         require_store_kept(fleet, map(folders.node, fleet.sites), fleet_path)
         world = describe_world(fleet)
         state, stated = _earlier_state(data, world), next_start.stated_for(data, world)
+        if state is None or (stated and state.world != world):
+            require_carried(fleet, speed, fleet_path)
+        elif top_speed(fleet) >= 1:  # A folder that is past the limit even in real time still starts.
+            require_speed_carried(fleet, speed, fleet_path)
         numbering = next_start.admit(_earlier(data, state), fleet, world, fleet_path) if state else None
         file = describe_file(fleet, world, (stated or state).stated_s if state else 0)
         if is_in_place:
@@ -192,6 +202,8 @@ def change_at_next_start(
             f"`overfly cluster update BUNDLES --fleet {shlex.quote(str(fleet_path))}`"
         )
     check_ops(fleet)
+    if state.world != world:
+        require_pieces_carried(fleet, fleet_path)
     return next_start.state_file(
         _earlier(data, state), fleet, world, fleet_path, give_up, is_dry_run=is_dry_run
     )

@@ -20,7 +20,7 @@ since four bands cannot tell a roof from a cloud.
 | question | option | result |
 |---|---|---|
 | where the last looks live | a raster for each part in the records | Not built. It needs a family of records, a place in backups, and one more raster for each period that can still be fetched. |
-| | read the products on request | Chosen. It stores nothing. A removed product makes a change new again, and the file names it. |
+| | read the products on request | Chosen. It stores nothing. A removed product leaves no data where it may have been the last look, and the file names it. |
 | the edges of an old change | the plain difference | Two views of the same synthetic ground marked 61, 8 and 3 of about 3,000 pixels as new, at three resolutions. |
 | | no data where a shift of one pixel explains it both ways | Chosen: 5, 1 and 0. What is left are fields smaller than a pixel, which one view catches. |
 | | averaging the synthetic Earth before comparing | A wrong guess. The counts did not fall. |

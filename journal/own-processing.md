@@ -35,7 +35,19 @@ of 534 ships in four parts, all were found, and 3 were in two.
 
 A part cannot settle that alone, since it sees only its half of such a ship. Of 21 ships of 200 m, placed every 20 m across a border, 5 were in both parts. To keep only what lies on a part's own ground changed nothing,
 since each half does. To have the western part drop what lies within 100 m of the border left no pair, but lost 3 ships. A joined product of detections was not built: beside its parts in a folder or in the catalogue,
-it would double every object for whoever reads all the files. What is left to try is to capture a margin round each part, and to keep what has its centre on the part's own ground.
+it would double every object for whoever reads all the files.
+
+A third rule gave each point of the ground one owning part. Each part captured a margin of 330 m, and kept what it found on its own ground. The 21 ships were seen three times each, from random angles:
+
+| tile | rule | found once | twice | never |
+|---|---|--:|--:|--:|
+| 2 MB | none | 49 | 14 | 0 |
+| 2 MB | one owner | 48 | 7 | 8 |
+| 0.5 MB | none | 56 | 5 | 2 |
+| 0.5 MB | one owner | 61 | 2 | 0 |
+
+The two parts place a ship a pixel or so apart, so as many are disowned by both as are claimed by both. A lost ship is worse than a doubled one, and the rule was not kept.
+No rule within one part can be exact. What is left to try is a margin with a join across the parts, whose product replaces theirs.
 
 ## `overfly op try`
 

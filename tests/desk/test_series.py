@@ -10,7 +10,8 @@ import msgspec
 import pytest
 import rasterio
 
-from overfly.desk.series import MOST_PERIODS, parts_before, with_series
+from overfly.desk.series import MOST_PERIODS, has_all_before, parts_before, with_series
+from overfly.imaging.change_bands import Quality
 from overfly.imaging.new_change import LOOKS_TAG, REMOVED_TAG
 from overfly.model import codec
 from overfly.model.calls.principal import Principal
@@ -18,7 +19,7 @@ from overfly.orders.baselines import tiles_in
 from overfly.orders.order import Order, StandingOrder
 from overfly.orders.recipes import Terms
 from overfly.runtime.etcd.state import encode_commit
-from tests.desk.test_clerk import HOUR_S, NO_ROOM, periods, place, place_standing, played
+from tests.desk.test_clerk import HOUR_S, NO_ROOM, add_webhooks, periods, place, place_standing, played
 from tests.desk.test_edits import WATCH, ask
 from tests.desk.world import EPOCH, World
 from tests.imaging.test_change import all_over, fleet_with, marks, opened, product_of
@@ -67,7 +68,7 @@ async def test_a_felling_stays_in_every_product_and_is_new_at_the_first_clear_lo
         ("no change", [third], []),
     ]
     del world.products[third]
-    assert await new_in(world, periods(world)[3]) == ("marked", [first], [third])
+    assert await new_in(world, periods(world)[3]) == ("no data", [], [third])
     with pytest.raises(httpx.HTTPStatusError, match="410"):
         await new_in(world, periods(world)[2])
 
@@ -147,6 +148,35 @@ async def test_only_the_latest_periods_are_looked_back_to() -> None:
     )
     found = parts_before(last, 0, [*earlier, last], last.created)
     assert MOST_PERIODS == 64 and [period for period, _ in found] == earlier[:-65:-1]
+    assert [has_all_before(last, 0, [*earlier[-n:], last], last.created) for n in (64, 65)] == [True, False]
+
+
+@pytest.mark.parametrize("limit", ["overfly.desk.series.MOST_PERIODS", "overfly.desk.series._KEPT_PERIODS"])
+@played
+async def test_a_felling_is_not_new_again_once_its_period_is_too_far_back_or_forgotten(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, limit: str
+) -> None:
+    monkeypatch.setattr(limit, 1 if "MOST" in limit else 2)
+    monkeypatch.setattr("overfly.desk.clerk.KEPT_ORDERS", 1000 if "MOST" in limit else 1)
+    world = await watching(4, 9)
+    await world.play(11 * HOUR_S)
+    deliver(world, tmp_path, FELLED, CLOUD, FELLED)
+    await place(world, "other", 1)
+    await world.play(HOUR_S / 2)
+    assert len(periods(world)) == (3 if "MOST" in limit else 2)
+    new = opened((await ask(world, "GET", f"/v1/orders/{periods(world)[-1].key}/parts/1/new")).content)
+    assert new.quality is not None and not new.has_data.any() and (new.quality == Quality.NO_LAST_LOOK).all()
+
+
+@played
+async def test_to_note_a_gap_before_a_period_is_no_news() -> None:
+    world = await watching(4, 1)
+    await add_webhooks(world, "ada/hook")
+    await world.play(4 * HOUR_S)
+    [period], heard = periods(world), set(world.posts)
+    await world.books.change(Order, period.key, lambda it: msgspec.structs.replace(it, follows_gap=True))
+    await world.play(HOUR_S)
+    assert heard and set(world.posts) == heard
 
 
 @played

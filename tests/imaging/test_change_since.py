@@ -12,6 +12,7 @@ from overfly.ground.records.carrying_over import bare_history
 from overfly.imaging.baseline import by_baseline
 from overfly.imaging.camera import window_of
 from overfly.imaging.grid import Grid
+from overfly.imaging.imager import Imager
 from overfly.imaging.product import describe
 from overfly.imaging.raster import Shot
 from overfly.imaging.windows import centres
@@ -36,6 +37,8 @@ from tests.imaging.test_change import (
     readings,
 )
 from tests.imaging.test_imagery import DAY_S, FELLED, FOREST
+
+HOUR_S = 3600
 
 
 def history_of(job: Job, *times_s: float) -> JobHistory:
@@ -161,3 +164,43 @@ def test_a_change_since_any_cloudy_mosaic_neither_denies_nor_repeats_a_change(
         shares.append(opened(product).has_data.mean())
     assert said >= ({MARKED} if is_felled_later else {SAME, MARKED})
     assert any(0.1 < share < 0.9 for share in shares)
+
+
+@pytest.mark.parametrize("is_triggered", [True, False])
+def test_a_felling_is_not_marked_again_where_two_tiles_overlap(tmp_path: Path, is_triggered: bool) -> None:
+    """The lower tile is captured after the felling, and the upper one before it."""
+    scenes = {"on_2026_06_01": all_over(FOREST), "on_2027_01_05": all_over(FELLED)}
+    fleet = fleet_with(tmp_path, "dark = false\nseed = 1" if is_triggered else "", **scenes)
+    imager, tiles = Imager(fleet), box(10, 1, 10.3, 1.1)
+    strip = box(10.148, 1.005, 10.152, 1.095)
+    marked_again = 0
+    for hour in range(0, 24, 4):
+        shots = (
+            Shot("a", *it[:2], day * DAY_S + hour * HOUR_S, 0, 0, it.outline)
+            for it, day in zip(tiles, (2, 0), strict=True)
+        )
+        masked = [
+            imager.compute("cloud_mask", [imager.capture(it, 3000, product=False)], 3000, product=False)
+            for it in shots
+        ]
+        product = imager.compute("mosaic", masked, 6000, product=True)
+        history, delivery = (
+            history_of(job_over(tiles, "mosaic", Terms())),
+            Delivery("", {}, "", 1, captures=captures_in(product)),
+        )
+        terms = Terms().since(tiles_in(replace(history, record=replace(history.record, delivery=delivery))))
+        later, earlier = (
+            ordered(fleet, strip, terms, 5 * DAY_S + hour * HOUR_S, random.Random(0)),
+            opened(product),
+        )
+        rows, columns = marks(later).nonzero()
+        lons, lats = (
+            later.grid.lon + columns * later.grid.lon_per_column,
+            later.grid.lat + rows * later.grid.lat_per_row,
+        )
+        then = earlier.pixels[
+            ((lats - earlier.grid.lat) / earlier.grid.lat_per_row).astype(int),
+            ((lons - earlier.grid.lon) / earlier.grid.lon_per_column).astype(int),
+        ].astype(int)
+        marked_again += ((then[:, 3] > 0) & (then[:, 3] < 2 * then[:, 0])).sum()
+    assert marked_again == 0

@@ -123,11 +123,12 @@ def test_a_detector_sees_the_ordered_pixels_in_a_small_tile_too(
     assert [it["properties"]["pixel_m"] for it in found] == pytest.approx([90] * len(boxes), rel=0.025)
 
 
+@pytest.mark.parametrize("count", [700, 6000])
 def test_a_detector_may_find_as_much_in_coarser_pixels_as_in_its_trial(
-    forest: Fleet, monkeypatch: pytest.MonkeyPatch
+    forest: Fleet, monkeypatch: pytest.MonkeyPatch, count: int
 ) -> None:
-    fleet = as_tried(monkeypatch, forest, points(700), each_tile=True)
-    assert len(json.loads(product_of(fleet, "own", [BAY], 1000))["features"]) == 700
+    fleet = as_tried(monkeypatch, forest, points(count), each_tile=True)
+    assert len(json.loads(product_of(fleet, "own", [BAY], 1000))["features"]) == count
 
 
 def test_a_job_that_states_its_resolution_is_the_one_that_was_stored_without() -> None:

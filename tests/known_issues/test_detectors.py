@@ -1,4 +1,4 @@
-"""A detector's allowance shrinks with its pixels, and what it finds in different parts of an order is not joined."""
+"""What a detector finds in different parts of an order is not joined."""
 
 import json
 from pathlib import Path
@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from overfly.imaging import imager
 from overfly.imaging.raster import Shot
-from overfly.model.errors import OverflyError
 from overfly.model.fleets.fleet import Fleet, OpCost
 from overfly.model.jobs.job import CAPTURE
 from overfly.model.jobs.job_format import output_sizes_mb
@@ -17,27 +16,8 @@ from overfly.orders.parts import Cut, cut_into_parts
 from overfly.orders.recipes import Terms, job_over
 from tests.fleets import small
 from tests.imaging import scenes
-from tests.imaging.ordering import BAY, as_tried, product_of
-from tests.imaging.test_resolution import forest, points  # noqa: F401
 from tests.known_issues.marks import known_issue_with_control, promised
 from tests.ships import SHIPS, write_sea
-
-
-@known_issue_with_control("over 500 kB, the trial's ratio holds only at the resolution of its scene")
-def test_a_detector_may_find_over_500_kb_in_coarser_pixels_as_in_its_trial(
-    forest: Fleet,  # noqa: F811
-    monkeypatch: pytest.MonkeyPatch,
-    is_triggered: bool,
-) -> None:
-    count, failure = 6000 if is_triggered else 700, None
-    fleet = as_tried(monkeypatch, forest, points(count), each_tile=True)
-    try:
-        assert len(json.loads(product_of(fleet, "own", [BAY], 1000))["features"]) == count
-    except OverflyError as error:
-        assert "output_ratio" in str(error)
-        failure = error
-    with promised():
-        assert failure is None
 
 
 def ships_in(fleet: Fleet, part: Cut) -> int:

@@ -236,6 +236,8 @@ class Books:
 
     def _news_of(self, order: Order, old: Kept | None) -> dict[str, bytes]:
         """A message that corrects an order's end has an id of its own, or a receiver would drop it as a repeat."""
+        if isinstance(old, Order) and order.follows_gap != old.follows_gap:
+            return {}
         correction = [order.reason] if isinstance(old, Order) and old.ended else []
         data = {
             name: getattr(order, name) for name in ("key", "status", "share_covered", "reason", "standing")

@@ -25,7 +25,7 @@ from overfly.desk.desk import Desk
 from overfly.desk.desk_pool import DeskPool
 from overfly.desk.failures import OnBug, contained
 from overfly.desk.periods import due_period, open_periods
-from overfly.desk.series import still_needed
+from overfly.desk.series import after_gaps, still_needed
 from overfly.desk.stray_cells import IDLE_S, delete_strays
 from overfly.desk.submitter import Submitter
 from overfly.ground.records.schema import TAKEN_IN
@@ -196,5 +196,7 @@ class Clerk:
                 oldest = sorted(ended, key=lambda order: order.ended or order.created)[:-KEPT_ORDERS]
                 spent = [it for it in oldest if it.key not in needed]
                 self._needed[owner] = len(oldest) - len(spent)
+                for period in after_gaps(own, {it.key for it in spent if isinstance(it, Order)}):
+                    await self._books.change(Order, period.key, partial(replace, follows_gap=True))
                 if spent:
                     await self._books.swap(*((order, None) for order in spent))

@@ -5,7 +5,7 @@ the periods between two edits of the area, the resolution or the baseline.
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from datetime import datetime
 from itertools import pairwise
 from typing import TypeVar
@@ -64,20 +64,46 @@ def parts_before(
 
     They have the same baseline, and those that may yet get a product count too. The latest period is first.
     """
-    boxes, found = [it.bbox for it in order.parts], list[list[tuple[Order, Part]]]()
-    periods = (it for it in orders if _chain(it) == _chain(order) and it.key != order.key)
-    for period in _latest_first(it for it in periods if it.created < time):
+    return _look_back(order, number, orders, time)[0]
+
+
+def has_all_before(order: Order, number: int, orders: Iterable[Order], time: datetime) -> bool:
+    """Return whether `parts_before` leaves no product out, so that ground which they lack was never seen."""
+    return _look_back(order, number, orders, time)[1]
+
+
+def _look_back(
+    order: Order, number: int, orders: Iterable[Order], time: datetime
+) -> tuple[list[tuple[Order, Part]], bool]:
+    boxes, found, count = [it.bbox for it in order.parts], list[tuple[Order, Part]](), 0
+    for period in _latest_first(it for it in orders if _chain(it) == _chain(order) and it.created < time):
         is_same = period.series == order.series and [it.bbox for it in period.parts] == boxes
         near = (
             period.parts[number : number + 1]
             if is_same
             else (it for it in period.parts if _is_near(it.bbox, boxes[number]))
         )
-        if parts := [(period, it) for it in near if it.status == "delivered" or not it.ended]:
-            found.append(parts)
-        if len(found) == MOST_PERIODS:
-            break
-    return [part for parts in found for part in parts]
+        parts = [(period, it) for it in near if it.status == "delivered" or not it.ended]
+        if parts and period.key != order.key:
+            if (count := count + 1) > MOST_PERIODS:
+                return found, False
+            found += parts
+        if period.follows_gap:
+            return found, False
+    return found, not order.follows_gap
+
+
+def after_gaps(orders: Iterable[Order], spent: Collection[str]) -> list[Order]:
+    """Return the periods that come to follow a gap, if those with the keys in `spent` are forgotten."""
+    found, has_gap = [], set[object]()
+    for period in reversed(_latest_first(filter(is_in_series, orders))):
+        if period.key in spent:
+            if period.share_covered or period.follows_gap:
+                has_gap.add(_chain(period))
+        elif _chain(period) in has_gap:
+            has_gap.remove(_chain(period))
+            found += [] if period.follows_gap else [period]
+    return found
 
 
 def take_turns(periods: Iterable[Order]) -> bool:

@@ -1,5 +1,6 @@
 """Draws the ground with which `change` compares a capture."""
 
+import math
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import TypeVar
@@ -7,12 +8,17 @@ from typing import TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from overfly.imaging.camera import Earth, window_of
-from overfly.imaging.grid import Grid
-from overfly.imaging.raster import Raster, Shot, Words, blank
+from overfly.imaging.camera import Cloudiness, Earth, window_of
+from overfly.imaging.clouds import is_cloud
+from overfly.imaging.grid import Grid, lon_stretch
+from overfly.imaging.raster import Raster, Shot, Words, as_pixels, blank
 from overfly.imaging.rims import Borrowed
-from overfly.imaging.windows import centres, covered_by, part_of
+from overfly.imaging.vegetation import differs, summed
+from overfly.imaging.windows import Box, centres, covered_by, part_of
 
+_HOLES_REACH_DEG, _HOLES_GRAIN_DEG = 0.012, 0.0005
+"""A mask cuts out a few pixels round a cloud, which at the usual resolutions is within the first, about 1.3 km. The
+cloud of an earlier capture is looked for in pixels of about the second, unless those of the present one are larger."""
 _Value = TypeVar("_Value", bound=np.generic)
 Past = Callable[[Grid, Shot], Words]
 """Draws the past under a shot, on a grid that may be skewed."""
@@ -26,11 +32,57 @@ def stated_baseline(earth: Earth) -> Past:
         if shot.baseline_s is None:
             return own.earlier(grid, shot.time_s, shot.time_s)
         ground = own.earlier if shot.before_baseline else own.cloudless
-        return by_baseline(
-            grid, shot, shot.baseline_s, lambda part, time_s: ground(part, time_s, shot.time_s)
-        )
+
+        def at(part: Grid, time_s: float) -> Words:
+            return ground(part, time_s, shot.time_s)
+
+        return _without_disputed(by_baseline(grid, shot, shot.baseline_s, at), grid, shot, earth, at)
 
     return draw
+
+
+def _without_disputed(
+    past: Words, grid: Grid, shot: Shot, earth: Earth, draw: Callable[[Grid, float], Words]
+) -> Words:
+    """Return `past` with holes where the earlier product may show a lower capture, and that had other vegetation."""
+    if not shot.baseline_boxes:
+        return past
+    (lons, lats), upper_s = centres(grid, shot.lon), np.full(past.shape, np.nan)
+    for *bbox, time_s in reversed(shot.baseline_boxes):
+        is_in, is_free = _is_in(bbox, lons, lats), np.isnan(upper_s)
+        for top_s in np.unique(upper_s[is_in & ~is_free]).tolist():
+            box = _box_around(is_under := is_in & (upper_s == top_s))
+            lower = draw(part := part_of(grid, *box), time_s)
+            if (is_other := is_under[box] & (lower != 0) & differs(lower, past[box])).any():
+                past[box][is_other & _may_be_holes(earth, part, top_s)] = 0
+        upper_s[is_in & is_free] = time_s
+    return past
+
+
+def _may_be_holes(earth: Earth, grid: Grid, time_s: float) -> NDArray[np.bool_]:
+    """Return the pixels that a capture of that time may lack once it is masked, from any angle."""
+    sides_deg = abs(grid.lat_per_row), abs(grid.lon_per_column) / lon_stretch(grid.lat)
+    step = max(1, int(_HOLES_GRAIN_DEG / max(sides_deg)))
+    rows, columns = (
+        1 + math.ceil(_HOLES_REACH_DEG / max(step * side, _HOLES_GRAIN_DEG / 8)) for side in sides_deg
+    )
+    height, width = -(-grid.height // step) + 2 * rows, -(-grid.width // step) + 2 * columns
+    wider = grid.window(-rows * step, -columns * step, height, width, step)
+    seen = Raster(as_pixels(earth.seen(wider, time_s)), wider, wider.bounds)
+    sky = earth.sky(wider, time_s)
+    is_cloudy = (sky == Cloudiness.CLOUD) | ((sky != Cloudiness.CLEAR) & is_cloud(seen))
+    is_near = summed(is_cloudy | ~seen.has_data, (rows, columns)) > 0
+    return is_near[np.ix_(rows + np.arange(grid.height) // step, columns + np.arange(grid.width) // step)]
+
+
+def _is_in(bbox: Sequence[float], lons: NDArray[np.float64], lats: NDArray[np.float64]) -> NDArray[np.bool_]:
+    west, south, east, north = bbox
+    return ((lons - west) % 360 <= (east - west) % 360) & (south <= lats) & (lats <= north)
+
+
+def _box_around(pixels: NDArray[np.bool_]) -> Box:
+    rows, columns = (np.flatnonzero(pixels.any(axis)).tolist() for axis in (1, 0))
+    return slice(rows[0], rows[-1] + 1), slice(columns[0], columns[-1] + 1)
 
 
 def by_baseline(
@@ -40,13 +92,11 @@ def by_baseline(
     if not shot.baseline_boxes:
         return draw(grid, elsewhere_s)
     (lons, lats), times_s = centres(grid, shot.lon), np.full((grid.height, grid.width), elsewhere_s, float)
-    for west, south, east, north, time_s in shot.baseline_boxes:
-        times_s[((lons - west) % 360 <= (east - west) % 360) & (south <= lats) & (lats <= north)] = time_s
+    for *bbox, time_s in shot.baseline_boxes:
+        times_s[_is_in(bbox, lons, lats)] = time_s
     picture = None
     for time_s in np.unique(times_s).tolist():
-        is_then = times_s == time_s
-        rows, columns = (np.flatnonzero(is_then.any(axis)).tolist() for axis in (1, 0))
-        box = slice(rows[0], rows[-1] + 1), slice(columns[0], columns[-1] + 1)
+        box = _box_around(is_then := times_s == time_s)
         drawn = draw(part_of(grid, *box), time_s)
         picture = np.zeros(times_s.shape, drawn.dtype) if picture is None else picture
         np.copyto(picture[box], drawn, where=is_then[box])

@@ -35,6 +35,8 @@ class Quality(IntEnum):
     """Noise, or the blur of resampling, may explain the difference."""
     HAZE = 7
     """The difference has the colour of haze, and the paler scene does not state its cloud."""
+    NO_LAST_LOOK = 8
+    """Only in what is new: the pixel's last clear look may be in a product that is gone, or too far back."""
 
 
 @checked_kernel

@@ -31,7 +31,8 @@ from overfly.imaging.grid import Grid
 from overfly.imaging.raster import Raster, Shot, Words, blank
 from overfly.imaging.scenes.pairs import by_shared_ground
 from overfly.imaging.scenes.resampling import affine_of as affine_of
-from overfly.imaging.scenes.scene import INFRARED_TAG, MEASURED, MIXED, UNKNOWN, Scene, unreadable
+from overfly.imaging.scenes.scene import MEASURED, MIXED, UNKNOWN, Scene, unreadable
+from overfly.imaging.stored import INFRARED_TAG
 from overfly.model.errors import InputError, SceneUnreadable
 from overfly.model.fleets.fleet import SceneKeys
 

@@ -6,13 +6,14 @@ Each product is the NDVI of its own time less that of the baseline. So the diffe
 import io
 import json
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from datetime import datetime
 from itertools import product
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import tifffile
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from overfly.imaging.camera import Earth
@@ -22,6 +23,8 @@ from overfly.imaging.grid import Grid
 from overfly.imaging.product import describe
 from overfly.imaging.provenance import Provenance
 from overfly.imaging.raster import QUALITY, Band, Layers, Shot, Words
+from overfly.imaging.stored import INFRARED_TAG
+from overfly.imaging.terrain import Terrain
 from overfly.imaging.vegetation import may_be_haze
 from overfly.imaging.windows import centres, covered_by, part_of
 from overfly.model.errors import InputError
@@ -35,6 +38,8 @@ _GREY = 170, 170, 162
 
 
 _Degrees = NDArray[np.float64]
+_Places = tuple[NDArray[np.intp], ...]
+"""The rows and the columns of some pixels."""
 
 
 class _Counts(NamedTuple):
@@ -63,13 +68,13 @@ class NewChange:
     """What is new in one product. Give it the earlier products, the latest first, while it `wants_more`.
 
     The result has the bands of a `change`, and a sixth: the number of each pixel's last look in `LOOKS_TAG`, counted
-    from 1. A pixel that none of them saw has 0 there, and is compared with the baseline.
+    from 1. A pixel that none of them saw has 0 there, and is compared with the baseline, unless you `give_up`.
     """
 
     def __init__(self, data: bytes, scenes: Earth | None = None) -> None:
         """`scenes` is the fleet's own imagery, if it has any. A product no longer has the colours that tell haze."""
         self._scenes = scenes
-        self._about, self._grid, values = _read(data)
+        self._about, self._grid, values, self._is_of_scenes = _read(data)
         self._values = np.dstack([values, np.zeros(values.shape[:2], np.uint8)])
         self._own = _Counts(self._grid, values[..., 3])
         self._open = np.nonzero(values[..., 3])
@@ -81,11 +86,17 @@ class NewChange:
         return len(self._open[0]) > 0 and len(self._looks) < _MOST_LOOKS
 
     def pass_over(self, key: str) -> None:
-        """Note that an earlier product has been deleted, or has expired."""
+        """Note that an earlier product has been deleted, or has expired. It may have seen any pixel that is open."""
         self._removed.append(key)
+        self.give_up()
+
+    def give_up(self) -> None:
+        """Leave no data in the pixels that still lack a look, since theirs may be one that cannot be read."""
+        self._values[self._open] = 0, 0, 0, 0, Quality.NO_LAST_LOOK, 0
+        self._open = self._open[0][:0], self._open[1][:0]
 
     def look_back_to(self, key: str, data: bytes) -> None:
-        about, grid, values = _read(data)
+        about, grid, values, is_of_scenes = _read(data)
         earlier, (rows, columns) = _Counts(grid, values[..., 3]), self._open
         lons, lats = centres(self._grid, self._grid.lon)
         then = earlier.at(lons[0, columns], lats[rows, 0])
@@ -101,8 +112,12 @@ class NewChange:
         pixels[:, 3], pixels[:, 5] = (UNCHANGED + gains).clip(1, 255), len(self._looks)
         is_shifted = _may_be_shifted(earlier, self._own, lons[0, columns[marked]], lats[rows[marked], 0])
         pixels[marked[is_shifted], :5] = 0, 0, 0, 0, Quality.UNRESOLVED
-        if self._scenes and len(marked := marked[~is_shifted]):
-            at = rows[marked], columns[marked]
+        marked = marked[~is_shifted]
+        at = rows[marked], columns[marked]
+        if not (self._scenes or is_of_scenes or self._is_of_scenes):
+            is_aliased = ~_has_changed(about.shots, self._about.shots, self._grid, at)
+            pixels[marked[is_aliased], :5] = 0, 0, 0, 0, Quality.UNRESOLVED
+        elif self._scenes and len(marked):
             looks = (_look(self._scenes, it.shots, self._grid, at) for it in (about, self._about))
             is_hazy = _may_be_hazy(*looks, is_gain=gains[marked] > 0)
             pixels[marked[is_hazy], :5] = 0, 0, 0, 0, Quality.HAZE
@@ -115,8 +130,15 @@ class NewChange:
         return write_cog(layers, bytes.fromhex(self._about.lineage), epoch, sparse=bool(is_sparse), tags=tags)
 
 
-def _look(scenes: Earth, shots: Sequence[Shot], grid: Grid, at: tuple[NDArray[np.intp], ...]) -> _Look:
-    look = _Look(np.zeros(len(at[0]), np.uint32), np.zeros(len(at[0]), np.bool_))
+def _look(scenes: Earth, shots: Sequence[Shot], grid: Grid, at: _Places) -> _Look:
+    return _Look(_drawn(scenes.seen, shots, grid, at), _drawn(scenes.unstated, shots, grid, at) != 0)
+
+
+def _drawn(
+    draw: Callable[[Grid, float], NDArray[Any]], shots: Sequence[Shot], grid: Grid, at: _Places
+) -> Words:
+    """Return what `draw` gives for some pixels, at the time of the last shot that covers each."""
+    found = np.zeros(len(at[0]), np.uint32)
     for shot in shots:
         for rows, columns in covered_by(shot, grid):
             is_in = (
@@ -126,13 +148,29 @@ def _look(scenes: Earth, shots: Sequence[Shot], grid: Grid, at: tuple[NDArray[np
                 & (at[1] < columns.stop)
             )
             if is_in.any():
-                part, own = (
-                    part_of(grid, rows, columns),
-                    (at[0][is_in] - rows.start, at[1][is_in] - columns.start),
-                )
-                look.seen[is_in] = scenes.seen(part, shot.time_s)[own]
-                look.is_unstated[is_in] = scenes.unstated(part, shot.time_s)[own]
-    return look
+                own = at[0][is_in] - rows.start, at[1][is_in] - columns.start
+                found[is_in] = draw(part_of(grid, rows, columns), shot.time_s)[own]
+    return found
+
+
+def _has_changed(
+    earlier: Sequence[Shot], later: Sequence[Shot], grid: Grid, at: _Places
+) -> NDArray[np.bool_]:
+    """Return the pixels in which the synthetic Earth differs between two looks, at the centre or at a corner.
+
+    A camera samples that Earth at points, so one view can catch a sliver of an old change that another has missed.
+    """
+    has_changed = np.zeros(len(at[0]), np.bool_)
+    for across, down in ((0, 0), *product((-0.5, 0.5), repeat=2)):
+        moved = replace(
+            grid, lon=grid.lon + across * grid.lon_per_column, lat=grid.lat + down * grid.lat_per_row
+        )
+        [rest] = np.nonzero(~has_changed)
+        then, now = (
+            _drawn(Terrain().cloudless, it, moved, (at[0][rest], at[1][rest])) for it in (earlier, later)
+        )
+        has_changed[rest] = (then != now) & (then != 0) & (now != 0)
+    return has_changed
 
 
 def _may_be_hazy(then: _Look, now: _Look, *, is_gain: NDArray[np.bool_]) -> NDArray[np.bool_]:
@@ -159,7 +197,8 @@ def _may_be_shifted(earlier: _Counts, later: _Counts, lons: _Degrees, lats: _Deg
     return np.asarray(is_reached.all(axis=1).sum(axis=0) + is_beside_hole >= 2)
 
 
-def _read(data: bytes) -> tuple[Provenance, Grid, NDArray[np.uint8]]:
+def _read(data: bytes) -> tuple[Provenance, Grid, NDArray[np.uint8], bool]:
+    """The last is whether the product says that it shows scenes, which the fleet may no longer have."""
     about = describe(data)
     area, shape = about.bounds, (about.height, about.width, len(about.bands))
     if about.bands != tuple(band.name for band in _BANDS[:-1]):
@@ -170,6 +209,6 @@ def _read(data: bytes) -> tuple[Provenance, Grid, NDArray[np.uint8]]:
         pixels = math.prod(page.chunks[:2]) * math.prod(page.chunked)
         if (page.shape, str(page.dtype), page.compression) != (shape, "uint8", 1) or pixels > MOST_PIXELS:
             raise InputError(f"it is not as its description says, or has over {MOST_PIXELS:,} pixels")
-        values = page.asarray()
+        values, tags = page.asarray(), str(page.tags.valueof("GDAL_METADATA"))
     sides = (area.east - area.west) / about.width, (area.south - area.north) / about.height
-    return about, Grid(about.width, about.height, area.west, area.north, *sides), values
+    return about, Grid(about.width, about.height, area.west, area.north, *sides), values, INFRARED_TAG in tags

@@ -13,7 +13,7 @@ from overfly.imaging.operations import Context
 from overfly.imaging.raster import BANDS, Band, Detections, Layers, Raster, Result, Shot
 from overfly.model.errors import OverflyError
 from overfly.model.fleets.fleet import OpCost, Yield
-from overfly.model.messaging.real_sizes import DETECTIONS_BYTES, SIZE_LIMIT
+from overfly.model.messaging.real_sizes import SIZE_LIMIT, finds_bytes
 from overfly.processes.limited import Limits
 
 TIME_S, TIME_S_PER_MB = 10, 1
@@ -66,7 +66,7 @@ def checked(
         declared = max(context.size_bytes, round(cost.output_ratio * input_bytes), MIN_PIXELS * BANDS)
         if isinstance(plain, Detections):
             size = len(msgspec.json.encode(plain.features))
-            declared = max(declared, DETECTIONS_BYTES * len(shots))
+            declared = max(declared, finds_bytes(cost) * len(shots))
         else:
             values = plain.pixels if isinstance(plain, Raster) else plain.values
             size = values.nbytes

@@ -14,6 +14,8 @@ from overfly.imaging.grid import Bounds
 from overfly.imaging.raster import BANDS, NEAR_INFRARED, NO_INFRARED, WIDE_NODATA, Layers, Raster
 from overfly.imaging.windows import infrared_gaps
 
+INFRARED_TAG = "OVERFLY_NEAR_INFRARED"
+"""The tag in which a product says whether its scenes had near infrared."""
 RASTER_TAG = "OVERFLY_RASTER"
 """The tag by which a product with a no-data value other than 0 says that it is a raster, and not layers."""
 

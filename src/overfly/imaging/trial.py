@@ -25,8 +25,9 @@ from overfly.imaging.registry import check_signature, find_operation
 from overfly.imaging.scenes.scene import Scene
 from overfly.model import codec
 from overfly.model.errors import InputError, OverflyError
-from overfly.model.fleets.fleet import Fleet, OpCost, Yield
+from overfly.model.fleets.fleet import MOST_FINDS_MB, Fleet, OpCost, Yield
 from overfly.model.inputs.parameters import Parameters, Value, arguments_of, parameters_of
+from overfly.model.messaging.real_sizes import finds_bytes
 from overfly.model.ports import PlugInCall
 
 _UNDECLARED = OpCost(1, 1)
@@ -90,6 +91,8 @@ def try_plug_in(op: str, sample: Raster, given: Parameters, fleet: Fleet) -> Tri
         yields=_kind_of(op, result),
         pixel_bytes=pixel_bytes,
     )
+    if isinstance(result, Detections) and len(output) > finds_bytes(cost):
+        measured = replace(measured, finds_mb=min(_in_two_digits(output_mb, math.ceil), MOST_FINDS_MB))
     return Trial(measured, took_s, result, partial(imager.as_product, output))
 
 

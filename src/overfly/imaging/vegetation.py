@@ -42,6 +42,12 @@ def _at_most(word: int, way: int) -> int:
     return int(256 * max(infrared - red, 0) // max(infrared + red, 1))
 
 
+def differs(one: Words, other: Words) -> NDArray[np.bool_]:
+    """Return the pixels whose `vegetation` differs by enough to decide whether a change is marked."""
+    first, second = (_ndvi(it & 255, it >> 24) for it in (one, other))
+    return np.asarray(abs(first - second) >= CHANGE_THRESHOLD // 2)
+
+
 def may_be_haze(clear: Words, pale: Words) -> NDArray[np.bool_]:
     """Return which pixels of `pale` look, in every band, like those of `clear` under haze.
 

@@ -21,7 +21,14 @@ from overfly.model.fleets.file_description import CHECKSUM, FileDescription, Wor
 from overfly.model.fleets.fleet import Fleet
 
 _FREE_TO_CHANGE = ("name", "policy", "settings", "scenes")
-_LIMITS = (".time_limit_s", ".memory_limit_mb", ".size_limit", "weather.repeats", "weather.clear_elsewhere")
+_LIMITS = (
+    ".time_limit_s",
+    ".memory_limit_mb",
+    ".size_limit",
+    ".finds_mb",
+    "weather.repeats",
+    "weather.clear_elsewhere",
+)
 
 
 def describe_world(fleet: Fleet) -> WorldDescription:

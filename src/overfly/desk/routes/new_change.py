@@ -57,26 +57,31 @@ async def _new_in(desk: Desk, order: Order, index: int) -> bytes:
     if (product := await _product(desk, own)) is None:
         raise HTTPException(410, f"the product of {own!r} has been deleted, or has expired")
     new = await _made(own, partial(NewChange, product, await asyncio.to_thread(desk.open_scenes)))
-    for part in await _looks_before(desk, order, index):
+    parts, are_all = await _looks_before(desk, order, index)
+    for part in parts:
         if not new.wants_more:
+            are_all = False
             break
         if not part.ended:
             raise Refused(f"the earlier part {part.job!r} is still under way; ask again once it has ended")
         if (product := await _product(desk, part.job)) is None:
-            new.pass_over(part.job)
+            await _made(own, partial(new.pass_over, part.job))
         else:
             await _made(part.job, partial(new.look_back_to, part.job, product))
+    if not are_all:
+        await _made(own, new.give_up)
     return await _made(own, partial(new.as_cog, desk.ground.fleet.epoch))
 
 
-async def _looks_before(desk: Desk, order: Order, index: int) -> list[Part]:
-    """Return the parts that were, or may have been, captured before one of `order`. The latest capture is first."""
+async def _looks_before(desk: Desk, order: Order, index: int) -> tuple[list[Part], bool]:
+    """Return the parts that may have been captured before one of `order`, latest first, and whether those are all."""
     own = await _captured(desk, order, order.parts[index])
     found = series.parts_before(order, index, desk.books.all(Order), own)
+    are_all = series.has_all_before(order, index, desk.books.all(Order), own)
     if series.take_turns([order, *(period for period, _ in found)]):
-        return [part for _, part in found]
+        return [part for _, part in found], are_all
     timed = [(await _captured(desk, period, part), part) for period, part in found]
-    return [part for time, part in sorted(timed, key=lambda it: it[0], reverse=True) if time < own]
+    return [part for time, part in sorted(timed, key=lambda it: it[0], reverse=True) if time < own], are_all
 
 
 async def _captured(desk: Desk, period: Order, part: Part) -> datetime:
@@ -111,5 +116,5 @@ async def _made(key: str, make: Callable[[], _T]) -> _T:
         raise Unavailable(str(error)) from None
     except Exception as error:
         raise Refused(
-            f"the product of {key!r} cannot be read ({error}); delete it to go on without it"
+            f"the product of {key!r} cannot be read ({error}); delete it to go on with no data in its place"
         ) from None

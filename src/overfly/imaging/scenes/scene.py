@@ -30,6 +30,7 @@ from overfly.imaging.scenes.resampling import affine_of, averaged, reach_of_a_me
 from overfly.imaging.scenes.values import DTYPES, check_alpha, check_cloud_values, check_values, coding_of
 from overfly.imaging.scenes.views import views_of
 from overfly.imaging.shares import as_shares
+from overfly.imaging.stored import INFRARED_TAG
 from overfly.imaging.vegetation import CHANGE_THRESHOLD
 from overfly.imaging.windows import centres
 from overfly.model.errors import InputError, OverflyError, SceneUnreadable
@@ -43,8 +44,6 @@ _MOST_BLENDED = CHANGE_THRESHOLD / 256 / 3
 """How far small clouds may shift a pixel's NDVI. The rest of the threshold is for their edges, which are not found."""
 _MOST_CLOUD = 3
 """A pixel is clear if stated cloud covers at most so many 255ths of it."""
-INFRARED_TAG = "OVERFLY_NEAR_INFRARED"
-"""The tag in which a product says whether its scenes had near infrared."""
 MEASURED, ABSENT, MIXED, UNKNOWN = "measured", "absent", "partly absent", "unknown"
 """What a scene has for near infrared. Pixels cannot tell: measured bands may be equal, and resampling blends a copy."""
 _STATED = {it: it for it in (MEASURED, ABSENT, MIXED)} | {"green": ABSENT, "partly green": MIXED}

@@ -244,6 +244,7 @@ class Weather(Table, frozen=True):
 Yield = Literal["raster", "layers", "detections"]
 """The kinds of output, which `imaging/raster.py` defines."""
 BUILT_IN_OPS = ("cloud_mask", "orthorectify", "mosaic", "change")
+MOST_FINDS_MB = 64
 
 
 class OpCost(Table, frozen=True):
@@ -267,6 +268,8 @@ class OpCost(Table, frozen=True):
     """The plug-in's keyword arguments that a job may set, each with its default, which also fixes its type."""
     pixel_bytes: Annotated[int, Meta(ge=1, le=256)] | None = None
     """The size of one pixel of a plug-in's layers. The default is 4, or 4 times an `output_ratio` of over 1."""
+    finds_mb: Annotated[float, Meta(gt=0, le=MOST_FINDS_MB)] | None = None
+    """The real MB that a detector may return for each capture, however coarse its pixels. The default is 0.5."""
 
     @property
     def bytes_per_pixel(self) -> float:

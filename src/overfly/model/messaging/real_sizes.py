@@ -13,7 +13,7 @@ import math
 from collections.abc import Mapping, Sequence
 
 from overfly.model.errors import InputError
-from overfly.model.fleets.fleet import BUILT_IN_OPS, Fleet, Settings
+from overfly.model.fleets.fleet import BUILT_IN_OPS, Fleet, OpCost, Settings
 from overfly.model.jobs.job import CAPTURE, DOWNLINK, Step
 
 WHOLE_BYTES = 512_000_000
@@ -44,6 +44,11 @@ _HEADER_BYTES, _EDGE_BYTES, _CORNER_BYTES = 256_000, 4500, 3_000_000
 def output_bytes(settings: Settings, size_mb: float) -> int:
     """Return about how many real bytes an output has that is no product."""
     return math.ceil(1e6 * size_mb / settings.byte_scale)
+
+
+def finds_bytes(cost: OpCost) -> int:
+    """Return how many real bytes a detector may return for each capture, however few pixels that has."""
+    return max(DETECTIONS_BYTES, round(1e6 * (cost.finds_mb or 0)))
 
 
 def product_bytes(settings: Settings, size_mb: float, op: str = "mosaic") -> int:
@@ -95,7 +100,7 @@ def check_growth(steps: Sequence[Step], sizes_mb: Mapping[str, float], fleet: Fl
                 "their `size_limit` and raise their `output_ratio`"
             )
         excess = 1 if step.op in BUILT_IN_OPS else cost.size_limit or SIZE_LIMIT
-        least = DETECTIONS_BYTES * len(origins[step.id]) if cost.yields == "detections" else _LEAST_BYTES
+        least = finds_bytes(cost) * len(origins[step.id]) if cost.yields == "detections" else _LEAST_BYTES
         most_bytes[step.id] = excess * max(input_bytes * cost.output_ratio, least)
 
 

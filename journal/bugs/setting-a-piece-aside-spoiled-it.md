@@ -12,4 +12,4 @@
 
 **Test.** `test_setting_a_piece_aside_does_not_write_its_row`. On real processes, the tester's piece came back and its job was delivered.
 
-**What is left.** Any other write to that row or to its first page, while the device reads wrongly, can still make the error lasting. The release of another piece of its pack is such a write.
+**What is left.** Other writes to that row had [the same effect](a-new-label-spoiled-a-piece.md).

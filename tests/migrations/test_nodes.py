@@ -12,9 +12,8 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.dtn.index import Held
-from overfly.dtn.packs import pieces_in
+from overfly.dtn.packs import is_intact, pieces_in
 from overfly.dtn.proofs import Warrantor, is_genuine, matches_digest
-from overfly.dtn.store import is_intact
 from overfly.ground.products.parts import label_of, products_in, read_part
 from overfly.ground.records.schema import JOB, LIVE, decode_live, decode_record
 from overfly.model import codec

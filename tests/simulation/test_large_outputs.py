@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 
-from overfly.dtn.store import is_intact
+from overfly.dtn.packs import is_intact
 from overfly.ground.network.line import Backhaul
 from overfly.ground.network.line_queue import Crossing
 from overfly.ground.network.messages import LinePiece, Slot, decode

@@ -17,8 +17,7 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
-from overfly.dtn.packs import pieces_in
-from overfly.dtn.store import is_intact
+from overfly.dtn.packs import is_intact, pieces_in
 from overfly.ground.records.archive import record_in
 from overfly.ground.records.reaper import horizon_in
 from overfly.ground.records.schema import HEAD, JOB, TOMBSTONE, decode_record, head_of

@@ -7,12 +7,15 @@ one at a time, and have a row each. So do all of a station's, whose rows become 
 A piece leaves a pack by being struck from its label, and the row goes with the last one. Each piece keeps its own
 checksum, so bad bytes cost only the piece that they are in.
 
-That a piece is corrupt is noted in a row of its own. To relabel its row would write the bytes again as they were read.
+To relabel a small row is to write its bytes again as they were read, which would make a wrong read last. So a row is
+left alone while any of its pieces reads wrongly, and its new label goes in a row of its own. So does the note that a
+piece is corrupt.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from contextlib import suppress
 
+import google_crc32c
 from msgspec.structs import replace
 
 from overfly.dtn.index import Held
@@ -20,7 +23,7 @@ from overfly.dtn.staging import StagedPiece
 from overfly.model import codec
 from overfly.model.inputs.decoding import UNDECODABLE
 from overfly.model.messaging.bundles import Piece
-from overfly.model.ports import CORRUPT, PIECES, SPOOLS, Disk
+from overfly.model.ports import CORRUPT, PIECES, RELABELLED, SPOOLS, Disk
 
 PACK_PIECES, PACK_BYTES = 32, 128_000
 """The most that a pack has. That bounds the cost of reading or relabelling one piece, and what one bad row takes.
@@ -29,6 +32,10 @@ It is too small for a file of its own on a real disk.
 """
 _LABEL = Held | dict[int, Held]
 """A row's label: its one piece, or the pieces of a pack by their index."""
+
+
+def is_intact(piece: Piece, data: bytes) -> bool:
+    return bool(google_crc32c.value(data) == piece.crc32c)
 
 
 def pieces_in(label: bytes) -> list[Held]:
@@ -72,17 +79,26 @@ class Rows:
         self._packed: dict[str, set[int]] = {}
         """The index of each piece that is still in a pack, by the pack's key."""
         self._corrupt: set[str] = set()
+        self._relabelled: set[str] = set()
+        """The keys of the rows whose present labels are in the bucket `RELABELLED`."""
 
     def load(self) -> list[Held]:
         """Return all the pieces on the disk."""
-        found = []
+        found, later = [], {key: pieces_in(label) for key, label in self._disk.labels(RELABELLED)}
+        self._relabelled.clear()
         for key, label in self._disk.labels(PIECES):
             self._serial = max(self._serial, int(key))
-            for held in pieces_in(label):
+            pieces = pieces_in(label)
+            if key in later and all(any(it.piece == old.piece for old in pieces) for it in later[key]):
+                pieces = later.pop(key)
+                self._relabelled.add(key)
+            for held in pieces:
                 held.key = key  # A row that a salvage has brought back has a new one.
                 found.append(held)
                 if held.in_pack:
                     self._packed.setdefault(key, set()).add(held.piece.index)
+        for key in later:  # A salvage has dropped its row.
+            self._disk.delete(RELABELLED, key)
         marks = {place: codec.decode(label, Piece) for place, label in self._disk.labels(CORRUPT)}
         self._corrupt = {_place(held) for held in found if marks.get(_place(held)) == held.piece}
         for place in marks.keys() - self._corrupt:  # A salvage has dropped its row, or given that a new key.
@@ -107,6 +123,7 @@ class Rows:
             self.delete([held])
             held.key, held.in_pack = "", None
         held.key = held.key or self._new_key()
+        self._drop_later_label(held.key)
         if isinstance(data, StagedPiece):
             data.staged.put(PIECES, held.key, codec.encode(held))
         else:
@@ -133,8 +150,26 @@ class Rows:
 
     def relabel(self, held: Held) -> None:
         """Write what is known of one piece. The labels of the others in its pack stay as they were written."""
-        label = self._written(held.key) | {held.piece.index: held} if held.in_pack else held
-        self._disk.relabel(PIECES, held.key, codec.encode(label))
+        if held.in_pack:
+            pack = self._written(held.key) | {held.piece.index: held}
+            self._relabel(held.key, codec.encode(pack), pack.values())
+        else:
+            self._relabel(held.key, codec.encode(held), [held])
+
+    def _relabel(self, key: str, label: bytes, pieces: Collection[Held]) -> None:
+        def is_whole(data: bytes) -> bool:
+            return all(is_intact(held.piece, data[held.extent]) for held in pieces)
+
+        if self._disk.relabel(PIECES, key, label, is_whole):
+            self._drop_later_label(key)
+        else:
+            self._relabelled.add(key)
+            self._disk.put(RELABELLED, key, label, b"")
+
+    def _drop_later_label(self, key: str) -> None:
+        if key in self._relabelled:
+            self._relabelled.remove(key)
+            self._disk.delete(RELABELLED, key)
 
     def delete(self, pieces: Iterable[Held]) -> None:
         touched: dict[str, set[int]] = {}
@@ -143,13 +178,15 @@ class Rows:
             if held.in_pack:
                 touched.setdefault(held.key, self._packed[held.key]).discard(held.piece.index)
             else:
+                self._drop_later_label(held.key)
                 self._disk.delete(PIECES, held.key)
         for key, staying in touched.items():
             if staying:
                 pack = {index: held for index, held in self._written(key).items() if index in staying}
-                self._disk.relabel(PIECES, key, codec.encode(pack))
+                self._relabel(key, codec.encode(pack), pack.values())
             else:
                 del self._packed[key]
+                self._drop_later_label(key)
                 self._disk.delete(PIECES, key)
 
     def _new_key(self) -> str:
@@ -157,7 +194,7 @@ class Rows:
         return str(self._serial)
 
     def _written(self, key: str) -> dict[int, Held]:
-        label = self._disk.label(PIECES, key)
+        label = self._disk.label(RELABELLED if key in self._relabelled else PIECES, key)
         assert label is not None
         return codec.decode(label, dict[int, Held])
 

@@ -24,12 +24,10 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from typing import NamedTuple
 
-import google_crc32c
-
 from overfly.dtn.disk_account import DiskAccount
 from overfly.dtn.index import Held, Index
 from overfly.dtn.late_pieces import LatePieces
-from overfly.dtn.packs import Reader, Rows
+from overfly.dtn.packs import Reader, Rows, is_intact
 from overfly.dtn.proofs import Sums, is_genuine
 from overfly.dtn.rations import Charge, Rations, label_bytes
 from overfly.dtn.staging import StagedPiece, Staging
@@ -56,10 +54,6 @@ _MORE_READS = 3
 """How often a piece whose bytes were wrong is read again before it is set aside."""
 _FORGED = "a piece is not as its maker signed it"
 _USUAL = Settings()
-
-
-def is_intact(piece: Piece, data: bytes) -> bool:
-    return bool(google_crc32c.value(data) == piece.crc32c)
 
 
 _RELEASED_CORRUPT = partial(Released, why="corrupt")

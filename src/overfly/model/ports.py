@@ -138,7 +138,13 @@ class Disk(Protocol):
     def stage(self, data: bytes, on_done: Callable[[], None]) -> Staged | None:
         """Begin to write `data`, and call `on_done` later. Return None if it had better be `put`."""
 
-    def relabel(self, bucket: str, key: str, label: bytes) -> None: ...
+    def relabel(
+        self, bucket: str, key: str, label: bytes, is_whole: Callable[[bytes], bool] | None = None
+    ) -> bool:
+        """Give a blob a new label, and return whether that was done.
+
+        A disk may have to write the data again as it reads it. It then writes nothing unless that data `is_whole`.
+        """
 
     def move(self, bucket: str, key: str, to_bucket: str, to_key: str, label: bytes) -> None:
         """Move a blob and give it a new label, without copying its data."""
@@ -176,6 +182,8 @@ UNCLAIMED = "unclaimed"
 """What a station had of the products of failed jobs. Each piece has its `Piece` as its label, and is kept for good."""
 CORRUPT = "corrupt"
 """An empty row for each piece whose reads have given the same wrong bytes. Its label is the `Piece`."""
+RELABELLED = "relabelled"
+"""An empty row with the present label of each row of `PIECES` that was read wrongly when it was to be relabelled."""
 SEGMENTS = "segments"
 """A control site's segments of the archive."""
 DAMAGE = "damage"

@@ -29,8 +29,13 @@ class MemoryDisk:
     def stage(self, data: bytes, on_done: Callable[[], None]) -> Staged | None:
         return None
 
-    def relabel(self, bucket: str, key: str, label: bytes) -> None:
-        self.put(bucket, key, label, self._buckets[bucket][key][1])
+    def relabel(
+        self, bucket: str, key: str, label: bytes, is_whole: Callable[[bytes], bool] | None = None
+    ) -> bool:
+        data = self._buckets[bucket][key][1]
+        if may_write := is_whole is None or is_whole(data):
+            self.put(bucket, key, label, data)
+        return may_write
 
     def move(self, bucket: str, key: str, to_bucket: str, to_key: str, label: bytes) -> None:
         self.put(to_bucket, to_key, label, self._buckets[bucket][key][1])

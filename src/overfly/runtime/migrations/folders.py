@@ -8,8 +8,7 @@ from collections.abc import Sequence
 from contextlib import closing, suppress
 from pathlib import Path
 
-from overfly.dtn.packs import pieces_in
-from overfly.dtn.store import is_intact
+from overfly.dtn.packs import is_intact, pieces_in
 from overfly.model import codec
 from overfly.model.errors import InputError, Unavailable
 from overfly.model.inputs.decoding import UNDECODABLE

@@ -85,6 +85,7 @@ _CHECKS_PER_READ_AGAIN = 8
 _FILE_MISSING = "one of its files is missing"
 _ONE = "FROM blobs WHERE bucket = ? AND key = ?"
 _INTO = "INTO blobs VALUES (?, ?, ?, ?, ?, ?)"
+_RELABEL = "UPDATE blobs SET label = ?, checksum = ?, data = ? WHERE bucket = ? AND key = ?"
 _WITH_DATA = f"SELECT {ROW}, CAST(data AS BLOB) {_ONE}"
 
 
@@ -189,8 +190,22 @@ class SqliteDisk:
     def _new_file(self) -> Path:
         return self._files / (self._prefix + secrets.token_hex(12))
 
-    def relabel(self, bucket: str, key: str, label: bytes) -> None:
-        self._rewrite(bucket, key, bucket, key, label)
+    def relabel(
+        self, bucket: str, key: str, label: bytes, is_whole: Callable[[bytes], bool] | None = None
+    ) -> bool:
+        with self._guard:
+            found = is_whole and self._db.execute(_WITH_DATA, (bucket, key)).fetchone()
+            if not (is_whole and found) or (old := verified_row(found[:-1], bucket, key)).file is not None:
+                self._rewrite(bucket, key, bucket, key, label)
+            elif is_whole(data := found[-1] or b""):
+                # SQLite writes a row whole. It is handed the checked bytes, or it would read them once more.
+                new = Row.of(bucket, key, label)
+                self._db.execute(_RELABEL, (label, new.checksum, data, bucket, key))
+                self._inventory.remove(old)
+                self._enter(new)
+            else:
+                return False
+        return True
 
     def move(self, bucket: str, key: str, to_bucket: str, to_key: str, label: bytes) -> None:
         self.delete(to_bucket, to_key)

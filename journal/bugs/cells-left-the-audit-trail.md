@@ -8,8 +8,6 @@
 
 **Cause.** The pool's discards had been left out of the trail, so that they push no entry of a person's out. But each change is promised its entry. Besides, the sites learn of new tombstones from the count of the topic `deletions`, so a deleted cell stayed on their disks.
 
-**Fix.** That change is undone. The older bug is open again: 10,000 discards push a person's entry out.
+**Fix.** That change is undone. The older bug got [another fix](the-pool-pushed-people-out-of-the-trail.md).
 
-**What is left to try.** Topics of the pool's own would need two, since the leader writes the cancellations and any site the deletions. Older entries must keep their topic, and the numbers of one action would no longer run without gaps.
-
-**Test.** `test_a_cell_that_the_pool_deletes_has_its_entry_and_leaves_the_disks` in `tests/simulation/test_trail.py`. `tests/known_issues/test_trail.py` shows what is open.
+**Test.** `test_a_cell_that_the_pool_deletes_has_its_entry_and_leaves_the_disks` in `tests/simulation/test_trail.py`.

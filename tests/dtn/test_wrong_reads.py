@@ -25,7 +25,8 @@ def test_a_piece_that_is_relabelled_during_wrong_reads_keeps_its_bytes_and_its_n
         node.store.relabel(held)
     with started(tmp_path) as node:
         assert node.store.read_whole(OUTPUT) == DATA
-        assert (held := node.store.pieces(OUTPUT)[0]).other_holder == "another"
+        held = node.store.pieces(OUTPUT)[0]
+        assert held.other_holder == "another"
         held.seen("a third", 60)
         node.store.relabel(held)
         assert not list(node.disk.labels(RELABELLED))

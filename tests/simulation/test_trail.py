@@ -90,3 +90,43 @@ def test_a_cell_that_the_pool_deletes_has_its_entry_and_leaves_the_disks(tmp_pat
     stage.run(1800)
     assert holders() == []
     assert [(it.by, it.action) for it in entries(stage, TrailQuery())] == [(POOL.name, "product_deleted")]
+
+
+@pytest.mark.parametrize("discards", [2, 3])
+def test_the_pool_pushes_no_entry_of_a_person_out(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, discards: int
+) -> None:
+    monkeypatch.setattr(trail, "KEPT", 3)
+    stage = Stage(tmp_path, chain())
+    stage.until("booked")
+    jobs = stage.world.machines[stage.leader()].core.service
+    for number, who in enumerate([BO, *[POOL] * discards]):
+        assert answer(stage, jobs.submit(chain(f"j{number}", not_before_s=9000), who)).code == 201
+        assert answer(stage, jobs.cancel(f"j{number}", who)).code == 200
+    assert [entry.subject for entry in entries(stage, TrailQuery(by=BO.name))] == ["j0"]
+
+
+@pytest.mark.parametrize("action", ["job_cancelled", "product_deleted"])
+def test_the_pool_and_people_share_their_numbers_through_leaders_and_a_backup(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, action: trail.Action
+) -> None:
+    monkeypatch.setattr(trail, "KEPT", 2)
+    stage, callers = Stage(tmp_path, chain()), [BO, POOL, BO, POOL, POOL, BO, POOL, POOL]
+    stage.until("booked")
+    for number, who in enumerate(callers, 1):
+        if number == 5:
+            depose(stage)
+        jobs, key = stage.world.machines[stage.leader()].core.service, f"j{number}"
+        assert answer(stage, jobs.submit(chain(key), who)).code == 201
+        if action == "product_deleted":
+            stage.until("delivered", job=key)
+            stage.run(60)
+        end = jobs.cancel if action == "job_cancelled" else jobs.delete_product
+        assert answer(stage, end(key, who)).code == 200
+    found = entries(stage, TrailQuery(action=(action,)))
+    assert [(entry.number, entry.subject) for entry in found] == [(n, f"j{n}") for n in (8, 7, 6, 3)]
+    assert entries(stage, TrailQuery(limit=1)) == found
+    records = stage.world.cluster
+    records.commit({}, {}, [entry.key for entry in records.changed("trail/", 0)])
+    records.commit({}, trail.records_of(found), ())
+    assert entries(stage, TrailQuery(limit=1)) == found

@@ -38,7 +38,7 @@ from overfly.ground.records.schema import (
     read_all,
     revision_of,
 )
-from overfly.model.calls.audit_log import AnyEntry, count_key
+from overfly.model.calls.audit_log import AnyEntry, count_key, pool_count_key
 from overfly.model.calls.preconditions import Precondition, require, version_of
 from overfly.model.errors import Unavailable
 from overfly.model.events.jobs import Expired, ProductDeleted, RemovalAsked
@@ -91,8 +91,8 @@ class Removals:
     async def _write_tombstones(self, batch: Mapping[JobId, tuple[str, Future[None]]]) -> bool:
         """Return False if another write came between the read and the commit."""
         host = self._host
-        head, count, *needs = await host.records.get_many(
-            [HEAD, DELETIONS, *(NEEDED + it.key for it in batch)]
+        head, count, pool_count, *needs = await host.records.get_many(
+            [HEAD, DELETIONS, pool_count_key("deletions"), *(NEEDED + it.key for it in batch)]
         )
         needed = {job for job, need in zip(batch, needs, strict=True) if need}
         found = await self._registry.records([job.key for job in batch])
@@ -104,7 +104,7 @@ class Removals:
         put = {TOMBSTONE + it.key: encode(replace(it, removed=DELETED)) for it in records}
         host.log(RemovalAsked(jobs=[record.key for record in records]))
         read = {HEAD: head, DELETIONS: count} | dict.fromkeys(NEEDED + it.key for it in records)
-        is_written = await self._commit(read, put | entries_after(count, acts))
+        is_written = await self._commit(read, put | entries_after(count, acts, pool_count))
         for record in records if is_written else ():
             host.log(ProductDeleted(record.key, record.era, by=batch[record.job_id][0]))
         return is_written

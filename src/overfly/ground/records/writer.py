@@ -16,7 +16,7 @@ from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
-from overfly.ground.records.audit_log import entries_after
+from overfly.ground.records.audit_log import counts_in, entries_after
 from overfly.ground.records.schema import (
     BATCH,
     DRAINING,
@@ -30,7 +30,7 @@ from overfly.ground.records.schema import (
     encode,
     revision_of,
 )
-from overfly.model.calls.audit_log import TOPICS, Act, AnyEntry, count_in, count_key, records_of
+from overfly.model.calls.audit_log import Act, AnyEntry, add, count_key
 from overfly.model.calls.principal import TOKENS
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future, spawn
@@ -77,14 +77,13 @@ class FencedWriter:
         self._deposed = False
         self._last_batch: dict[str, int] = {}
         self._notes: Callable[[], dict[str, bytes]] | None = None
-        self._trail_counts = dict.fromkeys(TOPICS, 0)
+        self._trail_counts: dict[str, int] = {}
         self.battery_records: Callable[[], dict[str, bytes]] = dict
         """Returns the entries that keep what outlasts a plan. They are written with each plan's end or replacement."""
 
     def continue_trail(self, counts: Sequence[Entry | None]) -> None:
-        """Number this term's entries in the audit trail after earlier terms'. `counts` has one for each topic."""
-        for topic, count in zip(TOPICS, counts, strict=True):
-            self._trail_counts[topic] = count_in(count.value if count else None)
+        """Number this term's entries in the audit trail after earlier terms'. `counts` were read under `COUNT_KEYS`."""
+        self._trail_counts = counts_in(*counts)
 
     async def check(self) -> None:
         """Raise `Deposed` unless the replicated records confirm that this writer's term is still the latest."""
@@ -198,8 +197,7 @@ class FencedWriter:
             await self._write(_Write({}))
 
     def _entry(self, act: Act) -> dict[str, bytes]:
-        self._trail_counts[act.topic] += 1
-        return records_of([act.numbered(self._trail_counts[act.topic])])
+        return add(act, self._trail_counts)
 
     def _write(self, write: _Write) -> Future[None]:
         written: Future[None] = Future()

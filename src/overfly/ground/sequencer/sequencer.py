@@ -76,7 +76,7 @@ from overfly.ground.stream.changes import OutageAdded
 from overfly.ground.uplink import CommandRouter, Uplinks
 from overfly.ground.workers import shards_wanted
 from overfly.model import codec
-from overfly.model.calls.audit_log import TOPICS, Act, count_key
+from overfly.model.calls.audit_log import COUNT_KEYS, Act
 from overfly.model.errors import Unavailable
 from overfly.model.events.failures import WrongFleet
 from overfly.model.events.sites import LossAccepted
@@ -228,7 +228,7 @@ class Sequencer:
         for outage in await read_outages(reads):
             self.state.publish(OutageAdded(outage))
         learned, pause, backed_up, hearings, needs, bound, *counts = await reads.get_many(
-            [LEARNED, PAUSE, BACKED_UP, HEARINGS, NEEDS, BOUND, *map(count_key, TOPICS)]
+            [LEARNED, PAUSE, BACKED_UP, HEARINGS, NEEDS, BOUND, *COUNT_KEYS]
         )
         self.learning.recover(learned)
         self._admin.recover(pause, backed_up)

@@ -192,23 +192,7 @@ class Sites:
         return list(alarms(self.names[0])[-1]["about"])
 
     def accept_loss(self) -> None:
-        """A consent lapses if a stalled site stands down meanwhile. It is then given once more, and only once."""
-        began_s, is_repeated = time.monotonic(), False
         self.processes[self.names[-1]].send_signal(signal.SIGUSR2)
-
-        def serves() -> bool:
-            nonlocal is_repeated
-            idle = {name for name in self.names if self.events(name, "etcd_idle", since_s=began_s)}
-            has_lapsed = idle and all(
-                any(e["kind"] == "records_lost" for e in self.events(name, "failure", since_s=began_s))
-                for name in idle
-            )
-            if has_lapsed and not is_repeated:
-                is_repeated = True
-                self.processes[self.names[-1]].send_signal(signal.SIGUSR2)
-            return bool(self.events(self.names, "etcd_serving", since_s=began_s))
-
-        wait_until(serves, "the loss to be accepted")
         self.wait_for_writes(self.names)
 
     def records(self, name: str) -> dict[str, tuple[int, str]]:

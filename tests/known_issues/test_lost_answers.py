@@ -4,10 +4,8 @@ from pathlib import Path
 
 import msgspec
 import pytest
-from msgspec.structs import replace
 
 from overfly.model.fleets.almanac import OrbitsChanged
-from overfly.runtime.etcd import rules
 from tests.known_issues.marks import known_issue_with_control, promised
 from tests.simulation.test_new_orbits import CROWD, last_camera, planned
 from tests.simulation.test_outages import answer, service
@@ -31,18 +29,3 @@ def test_an_update_of_the_orbits_says_what_it_changed_though_the_leader_is_lost(
     assert said.version == 2
     with promised():
         assert said.satellites == (camera,)
-
-
-@known_issue_with_control(
-    "a consent names the sites' labels, and a site takes a new one whenever it falls idle"
-)
-def test_a_consent_to_a_loss_outlasts_a_stall_that_changes_no_copy(is_triggered: bool) -> None:
-    sites = {
-        name: rules.MemberStatus(phase=rules.Phase.IDLE, label=f"{name}-1", damaged=True) for name in "abc"
-    }
-    assert rules.is_lost(sites, 3)
-    sites["a"] = replace(sites["a"], accepted=rules.labels_of(sites))
-    if is_triggered:
-        sites["b"] = replace(sites["b"], label="b-2")
-    with promised():
-        assert rules.has_consent(sites)

@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.runtime.etcd import rules
+from overfly.runtime.etcd.lineage import Mark
 from overfly.runtime.etcd.rules import MemberEntry, MemberStatus, Phase, Position
 
 
@@ -218,3 +219,21 @@ def test_etcds_lead_stays_where_it_is_while_a_site_joins() -> None:
     sites = {"a": follower, "b": replace(follower, label="b-1", leads=True)}
     assert rules.may_take_lead_from("a", sites) == "b" and rules.may_take_lead_from("b", sites) is None
     assert rules.may_take_lead_from("a", sites | {"c": MemberStatus(Phase.JOINING, "c-2")}) is None
+
+
+@pytest.mark.parametrize("has_stalled", [True, False])
+def test_a_consent_to_a_loss_outlasts_a_stall_that_changes_no_copy(has_stalled: bool) -> None:
+    sites = {name: MemberStatus(phase=Phase.IDLE, label=f"{name}-1", damaged=True) for name in "abc"}
+    assert rules.is_lost(sites, 3)
+    sites["a"] = replace(sites["a"], accepted=rules.labels_of(sites))
+    if has_stalled:
+        sites["b"] = replace(sites["b"], label="b-2")
+    assert rules.has_consent(sites)
+
+
+def test_a_consent_that_only_ends_a_wait_accepts_no_loss_that_shows_later() -> None:
+    sites = {name: replace(idle(2, 5, label=f"{name}-1"), unwitnessed=True) for name in "abc"}
+    sites["a"] = replace(sites["a"], accepted=rules.labels_of(sites), accepts_no_loss=True)
+    assert not rules.awaits_operator(sites, 3)
+    shown = {name: replace(status, lacks=frozenset([Mark(0, 99)])) for name, status in sites.items()}
+    assert rules.awaits_operator(shown, 3)

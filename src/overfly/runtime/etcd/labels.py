@@ -1,7 +1,12 @@
-"""Member labels. A label names one etcd member, its folder, and the socket that leads to it."""
+"""Member labels. A label names one etcd member, its folder, and the socket that leads to it.
+
+A label is a *stem* and a number. A site keeps its stem from one member to the next for as long as nothing has happened
+that should end an operator's consent to a loss: see rule 9 in `rules.py`.
+"""
 
 import hashlib
 import secrets
+from collections.abc import Iterable
 
 INWARD = "inward"
 """Used in place of a label, for the socket on which etcd listens for its peers."""
@@ -24,7 +29,17 @@ def founder_label(site: str) -> str:
 
 
 def fresh_label(site: str) -> str:
-    return f"{site_tag(site)}-{secrets.token_hex(6)}"
+    return f"{site_tag(site)}-{secrets.token_hex(5)}-1"
+
+
+def next_label(label: str) -> str:
+    """Return a new label with the stem of one that `fresh_label` or this function has made."""
+    stem, number = label.rsplit("-", 1)
+    return f"{stem}-{int(number) + 1}"
+
+
+def stems_of(labels: Iterable[str]) -> frozenset[str]:
+    return frozenset(label.rsplit("-", 1)[0] for label in labels)
 
 
 def socket_name(label: str) -> str:

@@ -51,7 +51,7 @@ from overfly.runtime.etcd.client import Client
 from overfly.runtime.etcd.copies import Copies
 from overfly.runtime.etcd.exchange import StatusExchange
 from overfly.runtime.etcd.incarnation import BadSnapshot, Incarnation
-from overfly.runtime.etcd.labels import founder_label, fresh_label
+from overfly.runtime.etcd.labels import founder_label, fresh_label, next_label, stems_of
 from overfly.runtime.etcd.leadership import seek_lead
 from overfly.runtime.etcd.lineage import Lineage, Mark
 from overfly.runtime.etcd.links import guard_peers, keep_links, make_socket_folder, watch_sockets
@@ -149,6 +149,8 @@ class Member:
         self._on_disk: Progress | None = None
         """How far the newest copy on the disk goes, while the site is idle."""
         self._has_served = False
+        self._keeps_stem = False
+        """Whether a consent that names this site's label is to hold for its next label too (rule 9)."""
         self._unwitnessed_since_s = math.inf
         """Since when all sites have been idle, and have heard no witness."""
         self._paths = RaftPaths(self._others, identity, log)
@@ -251,7 +253,9 @@ class Member:
             )
         if not self._may_be_lost():
             raise Unavailable("the control sites are still comparing their job records")
-        self._status = replace(self._status, accepted=rules.labels_of(self._statuses))
+        statuses = self._statuses
+        is_lost = rules.is_lost(statuses, len(self._sites))
+        self._status = replace(self._status, accepted=rules.labels_of(statuses), accepts_no_loss=not is_lost)
         return True
 
     async def refusal(self) -> str | None:
@@ -259,7 +263,7 @@ class Member:
         consent, until_s = self._status.accepted, time.monotonic() + REFUSAL_WAIT_S
         while time.monotonic() < until_s:
             for status in self._statuses.values():
-                if status.refused and status.refused[0] == consent:
+                if status.refused and stems_of(status.refused[0]) == stems_of(consent):
                     return status.refused[1]
                 if status.phase is Phase.VOTING:
                     return None
@@ -373,21 +377,28 @@ class Member:
 
     def _retire_member(self) -> None:
         self.replica = self._on_disk = None
-        was, label = self._status, fresh_label(self._me.name)
+        was = self._status
+        label = next_label(was.label) if self._keeps_stem else fresh_label(self._me.name)
         self._status = MemberStatus(
             Phase.LOOKING, label, generation=was.generation, bad_snapshot=was.bad_snapshot, lacks=was.lacks
         )
-        self._status = replace(self._status, refused=was.refused)
+        self._status = replace(
+            self._status, refused=was.refused, accepted=was.accepted, accepts_no_loss=was.accepts_no_loss
+        )
 
     async def _live(self) -> None:
         if self._founding:
             await self._run_member([founder_label(site) for site in self._sites], Snapshot())
+        last_idle = self._status
         while True:
             self._retire_member()
             newest, records = await asyncio.to_thread(self._copies.keep_newest)
             self._on_disk, damaged = records.progress, not self._copies.is_whole
             new = self._copies.is_new and not damaged
             self._status = replace(self._status, phase=Phase.IDLE, newest=newest, damaged=damaged, new=new)
+            if rules.has_worsened(last_idle, self._status):
+                self._status = replace(self._status, label=fresh_label(self._me.name))
+            last_idle, self._keeps_stem = self._status, True
             if newest != Position():
                 lineage = records.progress.lineage
                 generations = frozenset({newest.generation, *(end.generation for end in lineage.ends)})
@@ -422,6 +433,7 @@ class Member:
                 self._log(RecordsLost(about, [], reason))
             if self.is_lost() and time.monotonic() > read_s + READ_AGAIN_S:
                 if await in_thread(self._copies.have_mended):
+                    self._keeps_stem = False
                     return "look"
                 read_s = time.monotonic()
             await asyncio.sleep(STEP_S)
@@ -458,7 +470,8 @@ class Member:
                 records = await self._after_accepted_loss(records)
             except Unavailable as error:
                 return self._log(EtcdStandingDown(outlook="hopeless", reason=str(error)))
-            except Disputed as error:  # This site now takes a new label, which ends the consent.
+            except Disputed as error:
+                self._keeps_stem = False
                 self._status = replace(self._status, refused=(rules.labels_of(before), str(error)))
                 return self._log(RecordsLost(sorted(before), [], reason=str(error)))
             self._log(LossAccepted(rules.without_whole_copy(before)))
@@ -552,7 +565,7 @@ class Member:
             if serving != (self.replica is not None):
                 self._log(EtcdServing() if serving else EtcdNotServing())
                 if serving:
-                    self._has_served = True
+                    self._has_served, self._keeps_stem = True, False
                     await in_thread(self._copies.note_serving)
             self.replica = incarnation.replica if serving and not self._status.lacks else None
             if (latest := rules.outlook(self._me.name, self._statuses, len(self._sites))) != outlook:

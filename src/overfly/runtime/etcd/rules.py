@@ -36,9 +36,10 @@ never forgets, so:
    after that refuses it and stands down.
 9. **Past the limit, only an operator decides.** Rule 4 holds while at most two of five sites lack a whole copy, for
    then a whole one has any acknowledged write. Otherwise the records count as *lost*, and the sites wait. An operator
-   may accept the loss, and rule 4 then goes ahead. That consent names the sites' present labels, so it is good for one
-   recovery. The only sites that need no copy are those of a new fleet, all of which say that they have never served.
-   While they wait, the sites keep reading their damaged copies, and one whose copy has mended takes a new label.
+   may accept the loss, and rule 4 then goes ahead. That consent names the stems of the sites' labels. A site takes a
+   new stem once it has served or restarted, or finds its copy worse or mended. So a consent outlasts tries that come to
+   nothing, and is good for one recovery. The only sites that need no copy are those of a new fleet, all of which say
+   that they have never served. While they wait, the sites keep reading their damaged copies.
 10. **The newest log must have all that a node remembers.** A disk that was rolled back as a whole looks like that
    of a site that lagged, so rule 9 cannot count it. But sites that serve keep telling other nodes how far the records
    have got (`witnesses.py`). They tell only of committed writes, which rule 4 keeps, so a newest log that lacks one
@@ -65,6 +66,7 @@ from typing import Literal, NamedTuple
 from msgspec import Struct
 
 from overfly.model.codec import Extensible
+from overfly.runtime.etcd.labels import stems_of
 from overfly.runtime.etcd.lineage import Mark
 
 
@@ -137,6 +139,8 @@ class MemberStatus(Extensible, frozen=True):
     """As in `Witnesses.have_doubts`."""
     leads: bool = False
     """Whether the site's member was etcd's leader when it last showed that it has a quorum."""
+    accepts_no_loss: bool = False
+    """Whether `accepted` only ends the wait for a witness, since nothing seemed lost when it was given."""
 
 
 Statuses = Mapping[str, MemberStatus]
@@ -229,7 +233,16 @@ def awaits_operator(statuses: Statuses, sites: int) -> bool:
 
 def has_consent(statuses: Statuses) -> bool:
     """Return whether an operator has told these sites to go on (rule 9)."""
-    return any(status.accepted == labels_of(statuses) for status in statuses.values())
+    stems, has_lost = stems_of(labels_of(statuses)), is_lost(statuses, len(statuses))
+    return any(
+        stems_of(status.accepted) == stems and not (status.accepts_no_loss and has_lost)
+        for status in statuses.values()
+    )
+
+
+def has_worsened(before: MemberStatus, now: MemberStatus) -> bool:
+    """Return whether an idle site's copy may lack something that it had when the site was last idle."""
+    return now.newest < before.newest or now.damaged > before.damaged
 
 
 def awaits_silent_sites(statuses: Statuses, sites: int) -> bool:

@@ -64,3 +64,16 @@ def test_it_must_end_unless_the_run_ends_first_or_the_desk_cancels_it(desk: Draf
     assert "never ended" in str(desk.verdict().violations)
     ask(desk, 100, 200, "cancel")
     assert "never ended" not in str(desk.verdict().violations)
+
+
+def test_a_job_of_another_client_is_held_to_the_rules_by_its_definition(desk: Draft) -> None:
+    desk.log(10.2, "alpha", "defined", job="j", submitted_s=10, definition=desk.job)
+    desk.passes()
+    desk.event("delivered")["sha256"] = "0" * 64
+    desk.breaks(Rule.PRODUCT_BYTES, "but its captures give")
+
+
+def test_a_definition_admits_no_job_that_the_desk_was_refused(desk: Draft) -> None:
+    ask(desk, 10, 409)
+    desk.log(10.2, "alpha", "defined", job="j", submitted_s=10, definition=desk.job)
+    desk.breaks(Rule.ANSWER, "never admitted")

@@ -189,3 +189,29 @@ def test_a_fault_that_is_over_sets_a_job_back_only_if_word_of_it_comes_after_the
     draft.passes()
     draft.event("failure")["t"] = 5
     draft.breaks(Rule.SET_BACK, "though no fault had touched it")
+
+
+@pytest.mark.parametrize("is_triggered", [True, False])
+def test_a_failure_in_orbit_that_names_a_healthy_bystander_excuses_nothing(
+    tmp_path: Path, is_triggered: bool
+) -> None:
+    make_late(draft := Draft(tmp_path))
+    draft.fault(20, "blackout", CAMERA, 20)
+    blame(draft, 60, CAMERA)
+    draft.passes()
+    draft.event("failure")["about"] += ["gamma" if is_triggered else "e-012"]
+    verdict = draft.verdict()
+    assert not verdict.ok
+
+
+@pytest.mark.parametrize("is_triggered", [True, False])
+def test_a_short_overrun_excuses_no_fault_that_lasts_an_hour_too_long(
+    tmp_path: Path, is_triggered: bool
+) -> None:
+    (draft := Draft(tmp_path)).fault(20, "blackout", SPARE, 3620)
+    draft.faults[0]["for_s"] = 20
+    draft.call(9000, "status", 200, status="delivered")
+    if is_triggered:
+        draft.log(50, CAMERA, "failure", kind="overrun", about=[CAMERA], jobs=[], lag_s=0.001)
+    verdict = draft.verdict()
+    assert Rule.FAULTS in verdict.counts

@@ -18,8 +18,8 @@ _CODES = {"submit": ANSWERED, "status": (200, 404), "product": (200, 404, 409), 
 
 def check_answers(audit: Audit, log: JobLog) -> None:
     """Check the answer to each call about one job, and that the job was submitted and came to an end."""
-    if log.key in audit.record.desk_jobs:
-        return _check_desk_job(audit, log)
+    if log.key in audit.record.unfollowed:
+        return _check_unfollowed(audit, log)
     for call in log.calls:
         if call.code in _UNKNOWN or call.returned >= audit.outages.records_lost_s:
             continue
@@ -38,8 +38,8 @@ def check_answers(audit: Audit, log: JobLog) -> None:
     return _check_ended(audit, log)
 
 
-def _check_desk_job(audit: Audit, log: JobLog) -> None:
-    """Only the codes of the desk's changes are logged, and the run does not wait for its jobs."""
+def _check_unfollowed(audit: Audit, log: JobLog) -> None:
+    """At most the codes of such a job's changes are logged, and the run does not wait for it."""
     name = f"job {log.key}"
     _check_reasons(audit, log)
     for call in log.calls:
@@ -130,7 +130,7 @@ def _check_submitted(audit: Audit, log: JobLog) -> None:
         audit.flag(Rule.CLIENTS, f"job {log.key}: in the workload at {at_s:.1f} s, but never submitted")
         return
     sent_s = log.submits[0].sent
-    if not at_s - SKEW_S <= sent_s <= at_s + audit.allowed_delay_s(at_s, sent_s):
+    if not at_s - SKEW_S <= sent_s <= at_s + log.submits[0].lag_s + audit.allowed_delay_s(at_s, sent_s):
         audit.flag(
             Rule.CLIENTS, f"job {log.key}: in the workload at {at_s:.1f} s, but sent at {sent_s:.1f} s"
         )

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from overfly.audit.batch import Findings, check_batch, joined_stores
+from overfly.audit.clocks import name_clocks
 from overfly.audit.commands import check_added_contacts, check_commands
 from overfly.audit.contacts import check_contacts
 from overfly.audit.context import Audit
@@ -69,6 +70,7 @@ def check(folder: Path) -> Verdict:
         for name, figure in (figures or {}).items():
             so_far = verdict.figures.get(name)  # Only the groups give figures of one name, and those add up.
             verdict.figures[name] = figure if so_far is None else so_far + (figure or 0)
+    name_clocks(audit, verdict)
     return verdict
 
 

@@ -38,7 +38,8 @@ class Audit:
         self.record = record
         self.fleet, self._almanac = record.fleet, Almanac(record.versions)
         self.stations = frozenset(station.name for station in record.fleet.stations)
-        self.tolerance = Tolerance.at(0 if record.summary.simulated else record.summary.speed)
+        lead_s = record.greatest_lead.lead_s if record.greatest_lead else 0.0
+        self.tolerance = Tolerance.at(0 if record.summary.simulated else record.summary.speed, lead_s)
         self.outages = Outages(record)
         self.verdict = Verdict()
         self.noticed: defaultdict[tuple[str, str], list[Notice]] = defaultdict(list)
@@ -80,8 +81,8 @@ class Audit:
         return None if key is None else self._jobs[key]
 
     def has_client(self, key: str) -> bool:
-        """Return whether a client of the run follows this job. None follows a shared tile, or a job of the desk."""
-        return key not in self.record.pooled_run.cells and key not in self.record.desk_jobs
+        """Return whether a client of the run follows this job. None follows a shared tile, or another client's job."""
+        return key not in self.record.pooled_run.cells and key not in self.record.unfollowed
 
     def next_overrun_s(self, from_s: float) -> float:
         """Return when any node first logged an overrun from `from_s` on, or infinity."""
@@ -91,7 +92,7 @@ class Audit:
     def allowed_delay_s(self, due_s: float, done_s: float) -> float:
         """Return how late a client or the fault injector may act, given the overruns until it did.
 
-        They measure no lag of their own. So on a host that is behind, they get its lag and the time for a restart.
+        On a host that is behind, they get its lag and the time for a restart.
         """
         act_s = self.tolerance.act_s
         overruns = self.overruns[self._first_overrun(due_s) : self._first_overrun(done_s + act_s)]

@@ -31,13 +31,14 @@ class Arrival(NamedTuple):
 
 def arrivals_in(audit: Audit, traces: Traces) -> Iterator[Arrival]:
     """Yield one job's arrivals, and flag those from a node that had not held the piece."""
+    skew_s = audit.tolerance.skew_s
     for trace in traces.values():
         for event in trace.events:
             if type(event) is not Stored or event.source is None:
                 continue
             since_s, until_s = math.inf, math.inf
             for part in trace.parts_of(event):
-                held = [h for h in part.holdings if h.node == event.source and h.from_s <= event.t + SKEW_S]
+                held = [h for h in part.holdings if h.node == event.source and h.from_s <= event.t + skew_s]
                 if not held:
                     _flag(audit, Rule.CROSSING, event, "which had not held it")
                     break

@@ -79,7 +79,7 @@ class Custody:
         for part in trace.parts:
             for holding in part.holdings:
                 node, time_s = holding.node, holding.until_s
-                if holding.end != "released" or time_s >= needed_s - SKEW_S:
+                if holding.end != "released" or time_s >= needed_s - audit.tolerance.skew_s:
                     continue
                 # A node may date the deadline from a submission that took a moment to reach the ground.
                 if time_s >= expires_s - audit.tolerance.act_s and node not in audit.stations:
@@ -88,7 +88,7 @@ class Custody:
                 if len(others) >= 2:
                     continue
                 what = f"{name}, {part}, needed until {needed_s:.1f} s: {node} released it at {time_s:.1f} s"
-                if part.doubled_s() <= time_s + SKEW_S:
+                if part.doubled_s() <= time_s + audit.tolerance.skew_s:
                     audit.flag(Rule.TWO_HOLDERS, f"{what}, leaving {''.join(others) or 'no holder'}")
                 elif taker := _taken_later(trace, part, holding):
                     audit.flag(Rule.CUSTODY, f"{what}, but {taker.node} stored it only at {taker.t:.1f} s")
@@ -98,7 +98,7 @@ class Custody:
             holders = assumed_holders(self._audit, part, event.t, event.node)
             # The node itself may free the output at that very time, if the steps that read it were saved first.
             holders.update(h.node for h in part.holdings if (h.node, h.until_s) == (event.node, event.t))
-            if len(holders) < 2 and not _has_moved_on(part, event):
+            if len(holders) < 2 and not _has_moved_on(self._audit, part, event):
                 self._audit.flag(
                     Rule.SAVED,
                     f"job {event.job}: {event.node} calls {event.output} saved at {event.t:.1f} s, "
@@ -108,10 +108,11 @@ class Custody:
 
     def _check_superseded(self, event: Superseded, trace: Trace, saved_s: dict[Output, float]) -> None:
         """`saved_s` has the attempts that have not been superseded so far, and when each was saved."""
-        if not all(len(part.holders(event.t - SKEW_S) & part.holders(event.t)) >= 2 for part in trace.parts):
+        skew_s = self._audit.tolerance.skew_s
+        if not all(len(part.holders(event.t - skew_s) & part.holders(event.t)) >= 2 for part in trace.parts):
             return
         rivals_s = [t for output, t in saved_s.items() if output.step == event.step]
-        if min(rivals_s, default=math.inf) > event.t + SKEW_S:
+        if min(rivals_s, default=math.inf) > event.t + skew_s:
             self._audit.flag(
                 Rule.SUPERSEDED,
                 f"job {event.job}: {event.output} is saved, and is superseded at {event.t:.1f} s "
@@ -242,12 +243,12 @@ def gap_named(gap: Gap) -> str:
     )
 
 
-def _has_moved_on(part: Part, event: Saved) -> bool:
+def _has_moved_on(audit: Audit, part: Part, event: Saved) -> bool:
     """Return whether a second holder had taken `part` and released it by the time of `event`.
 
     The node that logged the event cannot know where the part went from there. The release is checked in its own turn.
     """
-    return part.doubled_s() <= event.t + SKEW_S and any(
+    return part.doubled_s() <= event.t + audit.tolerance.skew_s and any(
         h.end == "released" and h.node != event.node and h.until_s <= event.t for h in part.holdings
     )
 

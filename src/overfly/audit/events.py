@@ -50,6 +50,25 @@ class Pooled(Logged):
     cells: tuple[str, ...]
 
 
+class ClockAhead(Logged, tag="clock_ahead"):
+    """The clock of `peer` is ahead of this node's by at least `lead_s`. A record need not have this event."""
+
+    peer: str
+    lead_s: float
+
+
+class Defined(Logged):
+    """The leader is about to write a new job. A record need not have this event, or the next."""
+
+    job: str
+    submitted_s: float
+    definition: object
+
+
+class Cancelled(Logged):
+    job: str
+
+
 class DeskAsks(Logged, tag="desk_asks"):
     """A site's order desk is about to submit or cancel a job."""
 
@@ -382,7 +401,7 @@ Event = (
     | Captured | Computed | Saved | Superseded | Stored | Kept | Released | SetAside | ReadAgain
     | PassesDenied | DenialWithdrawn | RemovalAsked | RemovalFound | ProductDeleted | Expired | Uploaded
     | Disturbance | SpareDeclined | FleetHeard | Abandoned | Drawing | Relayed | Elected | Previewed | Pooled
-    | DeskAsks | DeskAnswered
+    | DeskAsks | DeskAnswered | Defined | Cancelled | ClockAhead
 )  # fmt: skip
 
 
@@ -401,6 +420,8 @@ class Call(Struct, gc=False):
     sha256: str | None = None
     line: int | None = None
     """The line of the workload that a submission carries, counted from 0. A record may lack it."""
+    lag_s: float = 0.0
+    """For a submission, how late the clients' own timer fired."""
 
     def __str__(self) -> str:
         return f"{self.call} at {self.site} ({self.sent:.1f} to {self.returned:.1f} s)"

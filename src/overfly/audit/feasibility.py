@@ -196,10 +196,15 @@ def _bystanders(audit: Audit, causes: Causes, failure: Failure) -> str | None:
     """Return an objection if the event names a healthy node that had no part in the job.
 
     A silent link has two ends, so it may name one that had a contact with a faulty node, or with the node that logs it.
+    A control site can be slow to answer for another's trouble, so any may be named once one of them has had some.
     """
     faults, other = named_faults(audit, failure), audit.job_logs.get(failure.by or "")
     involved = {failure.node, *(node for node, _ in faults)}
-    parties = causes.relied_on | involved | {*audit.fleet.sites} | (relied_on(other) if other else set())
+    parties = causes.relied_on | involved | (relied_on(other) if other else set())
+    sites, by_s = audit.fleet.sites, failure.t + audit.tolerance.act_s
+    lags = (lag for site in sites for lag in audit.overruns_of[site])
+    if audit.outages.causes(sites, by_s) or any(lag.t - lag.lag_s <= by_s for lag in lags):
+        parties.update(sites)
     for node in sorted(set(failure.about) - parties):
         if not any(c.start_s <= failure.t and involved & {c.a, c.b} for c in audit.contacts_of[node]):
             return f"names {node}, which had no fault and no part in the job"

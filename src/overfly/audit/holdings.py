@@ -103,7 +103,7 @@ def assumed_holders(audit: Audit, part: Part, time_s: float, node: str) -> set[s
     """
     holders = set()
     for holding in part.holdings:
-        if holding.from_s > time_s + SKEW_S:
+        if holding.from_s > time_s + audit.tolerance.skew_s:
             break
         if holding.until_s > time_s or (
             holding.end == "destroyed"

@@ -18,11 +18,14 @@ def check_injection(audit: Audit) -> None:
         _check_schedule(audit)
     for outage in audit.outages.all:
         node = outage.nodes[0]
-        if outage.kind not in KILLS or not _overdue(audit, outage.end_s, record.end_s):
+        if outage.kind not in KILLS:
             continue
-        by_s = outage.end_s + audit.tolerance.act_s
+        by_s = min(audit.outages.next_start_s(node, outage.begin_s), record.end_s)
+        if not _overdue(audit, outage.end_s, by_s):
+            continue
+        by_s = outage.end_s + _allowed_s(audit, outage.end_s, by_s)
         struck_again = any(o is not outage for o in audit.outages.during(node, outage.end_s, by_s, STOPS))
-        if audit.outages.life(node, by_s) == audit.outages.life(node, outage.begin_s) and not struck_again:
+        if not struck_again:
             audit.flag(Rule.FAULTS, f"{node} logged no `started` in time after {outage}")
 
 
@@ -42,7 +45,7 @@ def _check_schedule(audit: Audit) -> None:
     for fault in audit.record.scheduled_faults or ():
         nodes = fault.nodes or (fault.node or "",)
         if not (alike := injected.get((fault.kind, frozenset(nodes), fault.at))):
-            if _overdue(audit, fault.at, end_s) or end_s > fault.at + audit.allowed_delay_s(fault.at, end_s):
+            if _overdue(audit, fault.at, end_s):
                 audit.flag(
                     Rule.FAULTS, f"the {fault.kind} of {', '.join(nodes)} at {fault.at:g} s never began"
                 )
@@ -60,6 +63,12 @@ def _check_schedule(audit: Audit) -> None:
 
 
 def _overdue(audit: Audit, due_s: float, time_s: float) -> bool:
-    """Return whether `time_s` is later than `due_s` by more than the tolerance, with no host overrun to excuse it."""
+    return time_s > due_s + _allowed_s(audit, due_s, time_s)
+
+
+def _allowed_s(audit: Audit, due_s: float, time_s: float) -> float:
+    """Return how late the injector may act. It gets more time only if a host fell behind just as it was due."""
     act_s = audit.tolerance.act_s
-    return time_s > due_s + act_s and audit.next_overrun_s(due_s) > due_s + 2 * act_s
+    if audit.next_overrun_s(due_s) > due_s + 2 * act_s:
+        return act_s
+    return audit.allowed_delay_s(due_s, max(time_s, due_s + act_s))

@@ -114,7 +114,7 @@ class Products:
         audit, wanted = self._audit, 2
         remade_s: dict[tuple[str, float], float] = {}
         # Another host's clock may date a copy after the delivery that it has caused.
-        by_s = delivered_s + (SKEW_S if audit.record.summary.hosts > 1 else 0)
+        by_s = delivered_s + (audit.tolerance.skew_s if audit.record.summary.hosts > 1 else 0)
         for part in parts:
             sites = assumed_holders(audit, part, decided_s, acceptor) | part.holders(delivered_s - SKEW_S)
             # A second copy may come and be erased again within the skew, before any node can know of that.

@@ -20,7 +20,10 @@ from overfly.audit.desk import desk_calls
 from overfly.audit.events import (
     Abandoned,
     Call,
+    Cancelled,
+    ClockAhead,
     Computed,
+    Defined,
     DeskAnswered,
     DeskAsks,
     Disturbance,
@@ -44,6 +47,7 @@ from overfly.audit.events import (
     read_lines,
 )
 from overfly.audit.job_events import JobEvents
+from overfly.audit.others import others_calls
 from overfly.audit.pooled import PooledRun, as_run
 from overfly.model.errors import InputError
 from overfly.model.fleets.almanac import Almanac, FleetVersion
@@ -120,6 +124,8 @@ class Events:
     denials: list[PassesDenied] = field(default_factory=list)
     pooled: list[Pooled] = field(default_factory=list)
     desk: list[DeskAsks | DeskAnswered] = field(default_factory=list)
+    others: list[Defined | Cancelled] = field(default_factory=list)
+    leads: list[ClockAhead] = field(default_factory=list)
     removals: list[RemovalAsked] = field(default_factory=list)
     removals_found: list[RemovalFound] = field(default_factory=list)
     """The removals that have reached the job records, whether a site has written or read them."""
@@ -161,6 +167,10 @@ class Events:
                 self.pooled.append(event)
             elif isinstance(event, DeskAsks | DeskAnswered):
                 self.desk.append(event)
+            elif isinstance(event, Defined | Cancelled):
+                self.others.append(event)
+            elif isinstance(event, ClockAhead):
+                self.leads.append(event)
             elif isinstance(event, Failure):
                 self.failures.append(event)
             elif isinstance(event, Incident):
@@ -199,7 +209,13 @@ class Events:
             self.denials,
             self.pooled,
             self.desk,
+            self.others,
+            self.leads,
         ]
+
+    @property
+    def greatest_lead(self) -> ClockAhead | None:
+        return max(self.leads, key=attrgetter("lead_s"), default=None)
 
 
 @dataclass
@@ -220,8 +236,8 @@ class Record(Events):
     """Every version of the fleet but the first. The world follows them, whether or not they were committed."""
     pooled_run: PooledRun = field(default_factory=PooledRun)
     """It is empty unless the run had `--pool`. The `workload` and the `calls` then have the cells too."""
-    desk_jobs: frozenset[str] = frozenset()
-    """The keys of the order desk's jobs. The `workload` and the `calls` have those too."""
+    unfollowed: frozenset[str] = frozenset()
+    """The keys of the jobs of the order desk and of other clients. The `workload` and the `calls` have those too."""
 
 
 @contextmanager
@@ -247,11 +263,10 @@ def read_record(folder: Path, only: str | None = None) -> Record:
     faults_path = _find(folder, "faults.jsonl")
     calls = read_calls(_required(folder, "history.jsonl"))
     submitted = read_workload(submitted_path) if (submitted_path := _find(folder, "submitted.jsonl")) else []
-    if path := _find(folder, "cell_history.jsonl"):
-        keys = {key_of(line.job) for line in submitted}
-        calls += (
-            call for call in read_calls(path) if call.key in keys
-        )  # A cell that was refused has not run.
+    cell_calls = read_calls(path) if (path := _find(folder, "cell_history.jsonl")) else []
+    asked = {call.key for call in calls + cell_calls}
+    keys = {key_of(line.job) for line in submitted}
+    calls += (call for call in cell_calls if call.key in keys)  # A cell that was refused has not run.
     record = Record(
         fleet,
         _read_summary(_required(folder, "summary.json")),
@@ -268,11 +283,7 @@ def read_record(folder: Path, only: str | None = None) -> Record:
     record.sort()
     if submitted_path:
         record.workload, record.pooled_run = as_run(record.workload, submitted, calls, record.pooled)
-    desk = desk_calls(record.desk, len(record.workload), record.end_s)
-    played = {key_of(line.job) for line in record.workload}
-    record.desk_jobs = frozenset(key_of(line.job) or "" for line in desk.lines) - played
-    record.workload += desk.lines
-    record.calls = sorted(record.calls + desk.calls, key=attrgetter("sent"))
+    _add_unfollowed(record, asked)
     almanac = Almanac(_read_versions(folder, record))
     almanac.settle(
         {event.version: event.settled_s for event in record.commits if event.settled_s is not None}
@@ -286,6 +297,18 @@ def read_record(folder: Path, only: str | None = None) -> Record:
     if only is None and (unheard_path := _find(folder, "unheard.csv")):
         record.unheard = _read_contacts(unheard_path, record.fleet)
     return record
+
+
+def _add_unfollowed(record: Record, asked: set[str | None]) -> None:
+    """Add the lines and calls of the jobs that no client of the run has `asked` for."""
+    played = {key_of(line.job) for line in record.workload}
+    desk = desk_calls(record.desk, len(record.workload), record.end_s)
+    known = asked | played | {event.job for event in record.desk if isinstance(event, DeskAsks)}
+    others = others_calls(record.others, known, len(record.workload) + len(desk.lines), record.end_s)
+    lines = desk.lines + others.lines
+    record.unfollowed = frozenset(key_of(line.job) or "" for line in lines) - played
+    record.workload += lines
+    record.calls = sorted(record.calls + desk.calls + others.calls, key=attrgetter("sent"))
 
 
 def _in_portions(paths: list[Path]) -> list[list[Path]]:

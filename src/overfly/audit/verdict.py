@@ -59,6 +59,7 @@ class Rule(StrEnum):
     EVENTS = "record.events"
     CLIENTS = "record.clients"
     FAULTS = "record.faults"
+    CLOCKS = "record.clocks"
     SUMMARY = "record.summary"
     STORES_EMPTY = "record.stores-empty"
 

@@ -15,6 +15,7 @@ from overfly.model.fleets.fleet import Fleet
 from overfly.model.future import Future, spawn
 from overfly.model.jobs.job import JobRecord
 from overfly.model.jobs.job_format import key_of, product_file, product_type
+from overfly.model.messaging.messages import SKEW_S
 from overfly.model.ports import Clock, sleep
 from overfly.model.timeouts import FROZEN_WALL_S
 from overfly.runs.calls import Call, Caller, Transport
@@ -115,15 +116,16 @@ class Analysts:
         for line, submission in enumerate(self._workload):
             if not await self._until(submission.at_s):
                 return
-            self._run(self._submit(line, submission))
+            lag_s = self._clock.now() - submission.at_s
+            self._run(self._submit(line, submission, round(lag_s, 3) if lag_s > SKEW_S else 0.0))
 
-    async def _submit(self, line: int, submission: Submission) -> None:
+    async def _submit(self, line: int, submission: Submission, lag_s: float) -> None:
         client = f"analyst-{line}"
         key = key_of(submission.job) or ""
         if key:
             self._asked[key] = None
         answer = await self._caller.ask_until_final(
-            client, Call("submit", key, submission.job, line), self._is_closing
+            client, Call("submit", key, submission.job, line, lag_s=lag_s), self._is_closing
         )
         if answer is None:
             return

@@ -27,6 +27,8 @@ class Call(Struct, frozen=True):
     """For a submission, its index in the workload, counted from 0. For other calls, None."""
     waited_wall_s: float | None = None
     """For a submission, how long ago the job was first tried, unless the client does not say."""
+    lag_s: float = 0.0
+    """For a submission, how late the timer fired that its client had set for it."""
 
 
 Transport = Callable[[str, Call], Future[Answer | None]]
@@ -121,6 +123,7 @@ def _entry(
 ) -> HistoryEntry:
     code = None if answer is None else answer.code
     entry = HistoryEntry(client, call.kind, call.key or None, site, sent_s, returned_s, code, line=call.line)
+    entry.lag_s = call.lag_s
     if answer is not None:
         entry.reason = answer.reason
         if answer.record is not None:

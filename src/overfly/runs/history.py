@@ -18,3 +18,5 @@ class HistoryEntry(Struct, omit_defaults=True):
     sha256: str | None = None
     line: int | None = None
     """For a submission, its index in the workload, counted from 0. This distinguishes submissions with the same key."""
+    lag_s: float = 0.0
+    """For a submission, how late the clients' own timer fired, as when they have started late or stalled."""

@@ -36,9 +36,10 @@ from overfly.ground.stream.requests import Verdict
 from overfly.model.calls.audit_log import Act
 from overfly.model.errors import Unavailable
 from overfly.model.events.failures import InternalError
-from overfly.model.events.jobs import Admitted
+from overfly.model.events.jobs import Admitted, Defined
 from overfly.model.future import Future
 from overfly.model.jobs.job import JobRecord
+from overfly.model.jobs.job_format import job_to_json
 from overfly.model.jobs.plan import Reservations
 from overfly.model.ports import SiteHost
 from overfly.model.shares import Share
@@ -221,6 +222,9 @@ class LiveJobs:
         await written
 
     async def _write(self, saves: Sequence[said.Save], tokens_revision: int) -> None:
+        for job in saves:
+            if job.live and job.record.key not in self.saved:
+                self._host.log(Defined(job.record.key, job.record.submitted_s, job_to_json(job.live.job)))
         await self._writer.save(*((job.record, job.live) for job in saves), tokens_revision=tokens_revision)
         for job in saves:
             record = job.record

@@ -183,6 +183,13 @@ class IncidentChanged(Event, tag="incident"):
     is_new: bool
 
 
+class ClockAhead(Event):
+    """A bundle has shown that the clock of `peer` is ahead of this node's by at least `lead_s`."""
+
+    peer: str
+    lead_s: float
+
+
 class Usage(Event):
     """A host's processor time since its previous such event, and its peak memory."""
 

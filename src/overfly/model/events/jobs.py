@@ -13,6 +13,13 @@ class JobEvent(Event):
     job: str
 
 
+class Defined(JobEvent):
+    """The leader is about to write a new job. With this, `overfly check` judges the jobs of any client."""
+
+    submitted_s: float
+    definition: object
+
+
 class Admitted(JobEvent):
     """A new job and its plan are in the job records."""
 

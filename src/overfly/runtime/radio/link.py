@@ -105,6 +105,8 @@ class Link:
         self._called_s = max(contact.start_s, radio.clock.now())
         """When this end last called its peer. If it has not, it has waited for a call since then."""
         self._patience_s = 0.0
+        self._is_clock_unseen = radio.proofs is None
+        """Whether the peer's clock is yet to be compared with this one. On loopback they are the same."""
 
     @property
     def control_bytes(self) -> int:
@@ -323,6 +325,10 @@ class Link:
             except WireError as error:
                 self._radio.log_bad_bundle(self.contact.peer, str(error))
             else:
+                if self._is_clock_unseen:
+                    self._is_clock_unseen = False
+                    lead_s = self._radio.codec.created_s(data) - self._clock.now()
+                    self._radio.clock_watch.came(self.contact.peer, lead_s)
                 # Check for an injected `miss` fault here too, since a sender on another host cannot see this host's
                 # faults.
                 if isinstance(bundle, DataBundle) and self._is_missed():

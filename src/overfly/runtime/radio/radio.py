@@ -34,6 +34,7 @@ from overfly.model.jobs.plan import Hop
 from overfly.model.messaging.bundles import Bundle
 from overfly.model.messaging.messages import SKEW_S
 from overfly.model.ports import Node, NodeClock
+from overfly.runtime.radio.clock_watch import ClockWatch
 from overfly.runtime.radio.connection import Connection
 from overfly.runtime.radio.context import RadioContext, Timeouts
 from overfly.runtime.radio.link import Link, Phase, Role
@@ -119,6 +120,7 @@ class Radio:
             proofs,
             self._variation,
             self._contacts.closes_s,
+            ClockWatch(self._log),
         )
         self._read_to_s = self._started_s = clock.now()
         self._server = await asyncio.get_running_loop().create_server(self._accept, sock=listener)

@@ -1,7 +1,7 @@
 """The one door for old data. No other code knows of an earlier format.
 
-Formats 1 and 2 stored each value as bare MessagePack. Format 3 stamps it, and later formats only add to format 3, so
-they need no migration: see `model/codec.py`.
+Formats 1 and 2 stored each value as bare MessagePack. Format 3 stamps it, and later formats only add fields to a value:
+see `model/codec.py`. Those need a migration only where a fact has moved, as the fleet's versions and the tokens have.
 
     values.py        what becomes of each old label and each old entry of the job records
     disks.py         brings a node's disk up to date

@@ -17,6 +17,7 @@ These are the 93 refusals among the jobs of `daylight.jsonl.gz` that start in ho
 I had guessed that a deadline fits if the plan does. It does not: the queue keeps the last 70 minutes before a deadline for small jobs, and the last overflights before dusk for repairs,
 and it treats a job of eight hours or more as patient. So the queue itself is asked, by bisection, in steps of ten minutes.
 Whole searches at ever longer deadlines, as in the prototype, were not built. Each would cost a plan or more.
+That proved [wrong on a busy fleet](bugs/an-offer-had-no-plan.md), so the estimate is now planned before it is offered.
 
 A deadline 15% shorter than the offer fitted once in the 93. Admission is not quite monotonic in the deadline, so an offer is not proved to be the very earliest.
 

@@ -50,13 +50,15 @@ def test_a_large_job_is_offered_the_time_to_leave_the_last_overflights_to_small_
     [(25, tiled("late", 4), 1), (8.5, LARGE, 0)],
     ids=["searched", "turned away"],
 )
-def test_an_offer_takes_at_most_one_schedule(
+def test_an_offer_takes_at_most_one_schedule_besides_those_of_its_plan(
     monkeypatch: pytest.MonkeyPatch, hours: float, job: Job, schedules: int
 ) -> None:
     bench, place, tried = crowded(hours), BranchPlacer.place, list[object]()
     monkeypatch.setattr(BranchPlacer, "place", lambda *given: tried.append(given) or place(*given))
-    assert bench.planner.with_offer(request_for(job), Refusal(Obstacle.CAMERAS)).earliest_deadline_s
-    assert len(tried) == schedules
+    offer_s = bench.planner.with_offer(request_for(job), Refusal(Obstacle.CAMERAS)).earliest_deadline_s
+    assert offer_s and (for_offer := len(tried))
+    bench.admit(replace(job, deadline_s=offer_s))
+    assert for_offer == schedules + (len(tried) - for_offer)
 
 
 @pytest.mark.parametrize(

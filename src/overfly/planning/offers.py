@@ -1,11 +1,13 @@
-"""Finds the counter-offer for a job that is refused for capacity: the earliest deadline that would fit.
+"""Finds the counter-offer for a refused job: an early deadline for which a plan has been made.
 
-A deadline fits if the job can be delivered a margin before it, and if the cameras' queues give it a place. Those keep
-some overflights for others, depending on the deadline. The first deadline with a place is found by bisection, which
-schedules nothing. When the job could be delivered is known in one of three ways:
+The search depends on the deadline, so only planning the job with it shows that it fits. That is done for a guess, and
+if it fails, for the guess that follows from that refusal. A deadline looks as if it would fit if the job can be
+delivered a margin before it, and if the cameras' queues give it a place. Those keep some overflights for others,
+depending on the deadline. The first deadline with a place is found by bisection, which schedules nothing.
+When the job could be delivered is known in one of three ways:
 
 1. The search has found a plan that is late.
-2. The queues have turned the job away, which costs next to nothing, and so should the offer. The job is then allowed as
+2. The queues have turned the job away, which costs next to nothing, and so should the guess. The job is then allowed as
    long after its captures as the queues allow any job.
 3. Otherwise a *sketch* of a plan is made, which is cheap beside the search that has failed.
 
@@ -31,29 +33,46 @@ _FIRST_LOOK_S = 3 * 3600
 """An offer is sought up to this long after the job's deadline, and only then as far as any plan may reach."""
 _STEP_S = 600
 """The queues are asked about deadlines that are this far apart."""
+_MOST_PLANS = 4
+"""So many guesses are planned at most. Each after the first is at least a step later, and the steps grow."""
+
+PlanNew = Callable[[PlanRequest], Plan | Refusal]
 
 
-def with_offer(fleet: Fleet, fitter: Fitter, request: PlanRequest, refusal: Refusal) -> Refusal:
-    """Return the refusal of a new job with the earliest deadline that would fit, if one can be found."""
-    if not refusal.is_for_capacity or refusal.is_for_backlog:
-        return refusal
+def with_offer(
+    fleet: Fleet, fitter: Fitter, plan: PlanNew, request: PlanRequest, refusal: Refusal
+) -> Refusal:
+    """Return the refusal of a new job with a deadline for which `plan` has made a plan, or else with none."""
+    asked, answer = request, refusal
+    for tried in range(_MOST_PLANS):
+        if (guess_s := _guess_s(fleet, fitter, asked, answer)) is None:
+            break
+        guess_s = max(guess_s, min(asked.job.deadline_s + _STEP_S * tried**2, HORIZON_S))
+        asked = _with_deadline(request, guess_s)
+        if isinstance(found := plan(asked), Plan):
+            return replace(refusal, earliest_deadline_s=guess_s)
+        answer = found
+    return replace(refusal, earliest_deadline_s=None)
+
+
+def _guess_s(fleet: Fleet, fitter: Fitter, request: PlanRequest, refusal: Refusal) -> float | None:
+    """Return the earliest deadline that looks as if it would fit, if there is one."""
+    if refusal.is_for_backlog:
+        return None
     from_s = max(request.job.deadline_s, refusal.earliest_deadline_s or 0)
-    for most_s in sorted({min(from_s + _FIRST_LOOK_S, HORIZON_S), HORIZON_S} if from_s < HORIZON_S else ()):
+    is_sought = refusal.is_for_capacity and from_s < HORIZON_S
+    for most_s in sorted({min(from_s + _FIRST_LOOK_S, HORIZON_S), HORIZON_S} if is_sought else ()):
         longer = _with_deadline(request, most_s)
         with fitter.ledger.covering(request.now_s, horizon_s(fleet, longer)):
-            offer_s = _offer_s(fleet, fitter, request, longer, refusal.earliest_deadline_s)
-        if offer_s is not None:
-            is_unknown = fitter.weather.unknown_weather(
-                request.job, request.start_s, request.start_s + offer_s
-            )
-            return replace(refusal, earliest_deadline_s=None if is_unknown else offer_s)
-    return refusal
+            if guess_s := _first_fitting_s(fleet, fitter, request, longer, refusal.earliest_deadline_s):
+                return guess_s
+    return refusal.earliest_deadline_s
 
 
-def _offer_s(
+def _first_fitting_s(
     fleet: Fleet, fitter: Fitter, asked: PlanRequest, longer: PlanRequest, least_s: float | None
 ) -> float | None:
-    """Return an offer up to the deadline of `longer`, if there is one. `least_s` is what a late plan needs."""
+    """Return a guess up to the deadline of `longer`, if there is one. `least_s` is what a late plan needs."""
     if (head_s := fitter.queues(longer)) is None or head_s(longer) > longer.due_s:
         return None
     admission, after_captures_s = Admission(asked, fitter.ledger, fleet.policy.admission), 0.0

@@ -1,7 +1,8 @@
-"""A counter-offer comes from a late plan or a sketch, and no plan is made with the deadline that is offered."""
+"""A job is admitted with the deadline that it was just offered, however busy the fleet."""
 
 import random
 
+import pytest
 from msgspec.structs import replace
 
 from overfly.contacts.plan import ContactPlan
@@ -12,7 +13,6 @@ from overfly.model.jobs.refusals import Refusal
 from overfly.orders.areas import Tile
 from overfly.orders.recipes import Terms, job_over
 from tests.fleets import EXAMPLES
-from tests.known_issues.marks import known_issue_with_control, promised
 from tests.planning.bench import Bench
 from tests.planning.test_offers import request_for
 
@@ -27,7 +27,7 @@ def hasty_job(key: str, draw: random.Random) -> Job:
     return job_over(tiles, "mosaic", terms)
 
 
-@known_issue_with_control("on a busy fleet, a job is refused with the deadline that it was just offered")
+@pytest.mark.parametrize("is_triggered", [True, False])
 def test_an_offer_that_is_taken_at_once_is_admitted(is_triggered: bool) -> None:
     """The fleet becomes busy with the jobs that are admitted. In the control, it stays idle."""
     fleet = load_fleet(EXAMPLES / "tutorial.toml")
@@ -38,8 +38,7 @@ def test_an_offer_that_is_taken_at_once_is_admitted(is_triggered: bool) -> None:
             if (offer_s := planner.with_offer(request_for(job), answer).earliest_deadline_s) is None:
                 continue
             answer, offers = planner.plan(request_for(replace(job, deadline_s=offer_s))), offers + 1
-            with promised():
-                assert isinstance(answer, Plan), f"{job.key} was offered {offer_s} s, and got {answer}"
+            assert isinstance(answer, Plan), f"{job.key} was offered {offer_s} s, and got {answer}"
         if is_triggered:
             planner.ledger.apply([answer.reservations])
     assert offers >= 5

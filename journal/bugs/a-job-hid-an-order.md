@@ -16,4 +16,6 @@ Both first look for a repeat, so pairs that already share a key can still be sen
 
 **Cost.** A new order takes one more read. Admission asks for one more key in a read that it already made.
 
-**What is left.** Neither write expects the other's key to be free, so a job and an order that are sent at the same moment can still share one.
+**At the same moment.** Neither write expected the other's key to be free, so both could be admitted. The order's commit now expects that. So does a job's write that presumes the tokens, which may fail without harm and is then tried again.
+
+**What is left.** Any other write of a job would depose the leader if it failed, so it cannot expect what a client controls. That is a job that moves others, or whose site has had to read the tokens first.

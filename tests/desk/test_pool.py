@@ -235,6 +235,19 @@ async def test_a_part_whose_cell_has_failed_gets_its_own_captures_while_it_has_t
     assert world.discarded == {*world.merging[0].source_keys}
 
 
+@played
+async def test_a_part_whose_cell_fails_after_the_longest_wait_gets_its_own_captures() -> None:
+    world = await crowded()
+    await world.place("c", "bob")
+    while not world.merging:
+        await world.play(10)
+    await world.books.change(Order, "c", lambda it: replace(it, waits_until=world.fleet.date_of(world.now_s)))
+    record, due_s = world.latest[world.merging[0].key].job, world.now_s + 40_000
+    world.write(replace(record, status="failed", reason="its input 'cell-1' was cancelled", due_s=due_s))
+    await world.play(30_000)
+    assert world.books.get(Order, "c").status == "delivered"
+
+
 EPOCH = datetime(2030, 1, 1, tzinfo=UTC)
 WINDOW = EPOCH + timedelta(days=3), EPOCH + timedelta(days=4)
 OPENS_S, DEADLINE_S = 3 * 86_400, 21_600

@@ -176,18 +176,20 @@ class Books:
         delete: Sequence[str] = (),
         act: AnyEntry | None = None,
         payer: Principal | None = None,
+        absent: Sequence[str] = (),
     ) -> bool:
         """Replace each old value, which this mirror gave, by its new one. None stands for no entry.
 
         Return False, and write nothing, if any has changed. The mirror is up to date afterwards in either case.
-        `act` goes into the audit trail in the same commit, and `payer` is charged for that commit.
+        `act` goes into the audit trail in the same commit, and `payer` is charged for that commit. The records must
+        not have the keys in `absent`.
         """
         edition, (old, new) = self._revisions.get(_EDITION, 0), changes[0]
         first = old or new
         assert first is not None
         async with self.turn_at(_name_of(first)), self.turn_at(act.topic) if act else nullcontext():
             is_current = edition == self._revisions.get(_EDITION, 0)
-            return is_current and await self._swap(changes, dict(put or {}), list(delete), act, payer)
+            return is_current and await self._swap(changes, dict(put or {}), list(delete), act, payer, absent)
 
     async def _swap(
         self,
@@ -196,8 +198,9 @@ class Books:
         delete: list[str],
         act: AnyEntry | None,
         payer: Principal | None,
+        absent: Sequence[str],
     ) -> bool:
-        expect = {_EDITION: self._revisions.get(_EDITION, 0)}
+        expect = {_EDITION: self._revisions.get(_EDITION, 0)} | dict.fromkeys(absent, 0)
         for old, new in changes:
             either = old or new
             assert either is not None

@@ -125,7 +125,9 @@ class Clerk:
             if not order.ended and any(part.is_given_up for part in order.every_part):
                 self._start("withdraw", order.key, partial(self._submitter.withdraw, order))
         for order in self._submitter.due(now):
-            if now < order.waits_until:
+            if any(
+                order.wants(part) and now < progress.waits_until(order, part) for part in order.every_part
+            ):
                 self._start("submit", order.key, partial(self._submitter.submit, order))
         for standing in self._books.all(StandingOrder):
             if due_period(standing, now):

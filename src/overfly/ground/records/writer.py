@@ -24,6 +24,7 @@ from overfly.ground.records.schema import (
     JOB,
     LEADER,
     LIVE,
+    ORDER,
     UNLOGGED,
     VACATING,
     LiveJob,
@@ -114,10 +115,12 @@ class FencedWriter:
 
         If a job has its first plan and its key is already in the records, the transaction fails with `Deposed`.
         Only a new job that has moved no other may have a `tokens_revision`. It can then fail with `TokensChanged`.
+        It also does if an order has its key, which may have been placed while it was planned. Its next try finds out.
         """
         put = {JOB + record.key: encode(record) for record, _ in jobs}
         put |= {LIVE + record.key: encode(live) for record, live in jobs if live}
         absent = {JOB + record.key: 0 for record, live in jobs if live and live.plan.is_first}
+        absent |= {ORDER + record.key: 0 for record, _ in jobs if tokens_revision}
         if any(live and not live.plan.is_first for _, live in jobs):
             put |= self.battery_records()
         await self._write(_Write(put, expect=absent, tokens_revision=tokens_revision))

@@ -8,8 +8,9 @@
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import cache
+from itertools import compress
 from os import PathLike
 from pathlib import Path
 from typing import NamedTuple
@@ -146,7 +147,7 @@ def _outline(parts: list[BaseGeometry], tile: Tile, most_positions: int, margin_
     half_lon = (area.east - area.west) / 2
     lon = min((tile.lon + turn for turn in (-360, 0, 360)), key=lambda lon: max(west - lon, lon - east))
     frame = shapely.box(lon - half_lon, area.south, lon + half_lon, area.north)
-    touching = [part for part in parts if frame.intersects(part)]
+    touching = list(compress(parts, shapely.intersects(frame, parts)))
     if {part.geom_type for part in touching} != {"Polygon"}:
         return ()
     apart = cache(lambda: _apart(touching))
@@ -183,13 +184,28 @@ def _outline(parts: list[BaseGeometry], tile: Tile, most_positions: int, margin_
 def _apart(polygons: list[BaseGeometry]) -> NDArray[np.object_]:
     """Return some polygons with a narrow margin. Those that it joins have become one."""
     widened = shapely.buffer(shapely.simplify(polygons, _UNSEEN_DEG / 2), _NARROW_DEG, join_style="bevel")
-    return np.asarray(shapely.get_parts(shapely.union_all(widened)))
+    return united(widened)
+
+
+def united(polygons: Sequence[BaseGeometry] | NDArray[np.object_]) -> NDArray[np.object_]:
+    """Return the parts of the union of some polygons. GEOS would take long over islands that touch nothing."""
+    parts = shapely.get_parts(polygons)
+    one, other = shapely.STRtree(parts).query(parts, "intersects")
+    is_alone = np.bincount(one[one != other], minlength=len(parts)) == 0
+    joined = shapely.get_parts(shapely.disjoint_subset_union_all(parts[~is_alone]))
+    return np.concatenate([parts[is_alone], joined])
 
 
 def _widest_margin_deg(apart: NDArray[np.object_]) -> float:
-    _, gaps_deg = shapely.STRtree(apart).query_nearest(apart, return_distance=True, exclusive=True)
-    gap_deg = gaps_deg.min(initial=math.inf) + 2 * _NARROW_DEG
-    return float(np.clip(gap_deg / _MARGINS_PER_GAP, _NARROW_DEG, _WIDEST_DEG))
+    """Narrow gaps are looked for first, since one of those settles it, and there are few pairs so near."""
+    tree, within_deg = shapely.STRtree(apart), _MARGINS_PER_GAP * _NARROW_DEG / 2
+    while within_deg < 2 * _MARGINS_PER_GAP * _WIDEST_DEG:
+        one, other = tree.query(apart, "dwithin", within_deg)
+        if (is_pair := one < other).any():
+            gap_deg = shapely.distance(apart[one[is_pair]], apart[other[is_pair]]).min() + 2 * _NARROW_DEG
+            return float(np.clip(gap_deg / _MARGINS_PER_GAP, _NARROW_DEG, _WIDEST_DEG))
+        within_deg *= 2
+    return _WIDEST_DEG
 
 
 def _simplified(area: BaseGeometry, tolerance_deg: float) -> BaseGeometry:

@@ -172,11 +172,11 @@ def _groups(shapes: list[BaseGeometry], side: int) -> Iterator[list[BaseGeometry
 def _at_gaps(shapes: list[BaseGeometry], axis: int, pitch: float, _: int) -> list[list[BaseGeometry]]:
     groups: list[list[BaseGeometry]] = []
     reach = -math.inf
-    for shape in sorted(shapes, key=lambda shape: shape.bounds[axis]):
-        if shape.bounds[axis] > reach + pitch:
+    for shape, (low, high) in sorted(zip(shapes, _spans(shapes, axis), strict=True), key=lambda it: it[1][0]):
+        if low > reach + pitch:
             groups.append([])
         groups[-1].append(shape)
-        reach = max(reach, shape.bounds[axis + 2])
+        reach = max(reach, high)
     return groups
 
 
@@ -190,14 +190,20 @@ def halved(shapes: list[BaseGeometry], axis: int, pitch: float, side: int) -> li
     frames = np.tile(np.add(bounds, (-1, -1, 1, 1)), (2, 1))
     frames[0, axis + 2] = frames[1, axis] = cut
     halves: list[list[BaseGeometry]] = [[], []]
-    for shape in shapes:
-        if not shape.bounds[axis] < cut < shape.bounds[axis + 2]:
-            halves[int(shape.bounds[axis + 2] > cut)].append(shape)
+    for shape, (low, high) in zip(shapes, _spans(shapes, axis), strict=True):
+        if not low < cut < high:
+            halves[int(high > cut)].append(shape)
             continue
         for half, frame in zip(halves, frames, strict=True):
             pieces = shapely.get_parts(shape & shapely.box(*frame))
             half += [piece for piece in pieces if piece.geom_type == shape.geom_type and not piece.is_empty]
     return halves
+
+
+def _spans(shapes: list[BaseGeometry], axis: int) -> list[list[float]]:
+    """Return where each shape begins and ends along an axis."""
+    spans: list[list[float]] = shapely.bounds(shapes)[:, axis::2].tolist()
+    return spans
 
 
 def _bbox(shapes: list[BaseGeometry]) -> tuple[float, float, float, float]:

@@ -1,4 +1,4 @@
-"""An order's dry run plans its parts beside the admitted jobs, and sees nothing that still waits at the desk."""
+"""An order's dry run plans its parts beside its owner's orders that still wait at the desk."""
 
 import asyncio
 from pathlib import Path
@@ -18,7 +18,6 @@ from overfly.orders.recipes import Terms
 from tests.desk.test_clerk import played
 from tests.desk.test_edits import ask
 from tests.desk.world import World
-from tests.known_issues.marks import known_issue_with_control, promised
 from tests.simulation.rehearsing import Orderer, _error
 from tests.simulation.stage import Stage, chain
 
@@ -62,9 +61,7 @@ class Desks(World):
         assert not self.bugs
 
 
-@known_issue_with_control(
-    "the dry run leaves out the periods of earlier standing orders, which open during the order"
-)
+@pytest.mark.parametrize("is_triggered", [True, False])
 @played
 async def test_a_dry_run_foretells_an_order_beside_standing_ones(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_triggered: bool
@@ -87,5 +84,4 @@ async def test_a_dry_run_foretells_an_order_beside_standing_ones(
         order = decode_json((await ask(desks, "GET", "/v1/orders/later")).content, Order)
     assert order.status == "delivered" and all(part.expected for part in quote.parts)
     quoted, taken = (max(part.expected for part in it.parts) - order.created for it in (quote, order))
-    with promised():
-        assert taken <= 1.25 * quoted
+    assert taken <= 1.25 * quoted

@@ -12,6 +12,7 @@ from overfly.desk.books import Duty, area_key
 from overfly.desk.crowding import Crowding
 from overfly.model import codec
 from overfly.model.calls.principal import POOL, Principal
+from overfly.model.errors import Unavailable
 from overfly.model.jobs.job import ErrorBody, Job, JobRecord, Quote
 from overfly.model.policy import PoolPolicy
 from overfly.orders.areas import Tile
@@ -37,6 +38,8 @@ class MergingWorld(World):
     def __init__(self, seed: int = 0, faults: float = 0) -> None:
         self.discarded: set[str] = set()
         self.harmed: list[str] = []
+        self.let_go: dict[str, bool] = {}
+        """Each cell that a pool has set out to discard, and whether that came through. Strays go in another way."""
         super().__init__(seed, faults)
 
     @property
@@ -66,7 +69,9 @@ class MergingWorld(World):
         def discard() -> None:
             self.discarded.add(key)
             self.harmed += self.readers_of(key)
+            self.let_go[key] = True
 
+        self.let_go.setdefault(key, False)
         await self.call(discard)
 
     async def delete_product(self, key: str, who: Principal) -> bool:
@@ -113,6 +118,24 @@ async def test_each_part_has_one_job_and_no_cell_is_discarded_while_one_needs_it
     assert {it.job.owner for key, it in world.latest.items() if key not in parts} == {POOL.owner}
     assert world.merging and not world.harmed
     assert world.discarded >= world.latest.keys() - parts
+    assert all(world.let_go.values())
+
+
+@played
+async def test_a_discard_that_is_lost_is_made_again() -> None:
+    class Lossy(MergingWorld):
+        async def discard(self, key: str, who: Principal) -> None:
+            if key not in self.let_go:
+                self.let_go[key] = False
+                raise Unavailable
+            await super().discard(key, who)
+
+    world = Lossy()
+    for key, owner in zip("abc", ("ada", "ada", "bob"), strict=True):
+        await world.place(key, owner)
+        await world.play(300)
+    await world.play(30_000)
+    assert world.let_go == dict.fromkeys(world.merging[0].source_keys, True)
 
 
 @played

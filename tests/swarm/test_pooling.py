@@ -7,6 +7,7 @@ from tests.swarm.seeds import (
     FIRST_READING,
     FIRST_REMOVING,
     FIRST_SHARDED,
+    FIRST_THRONGING,
     GROUND_SEEDS,
     play,
 )
@@ -25,6 +26,12 @@ def test_orders_that_share_tiles_keep_every_promise(seeds: range) -> None:
     assert {result.seed: result.problems[:3] for result in results if result.problems} == {}
     for figure in ("pooled_delivered", "cells_cancelled"):
         assert sum(result.figures[figure] for result in results) > 0
+
+
+@pytest.mark.parametrize("seed", [GROUND_SEEDS[2], GROUND_SEEDS[13], GROUND_SEEDS[14]])
+def test_orders_that_share_by_the_default_policy_keep_every_promise_under_faults(seed: int) -> None:
+    result = play(FIRST_THRONGING + seed)
+    assert result.problems == [] and result.figures["faults"] and result.figures["pooled_delivered"]
 
 
 def test_an_order_whose_cells_wait_long_for_admission_keeps_every_promise() -> None:

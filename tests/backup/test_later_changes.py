@@ -143,3 +143,19 @@ def test_a_token_stays_revoked_though_the_backup_is_of_a_restore_that_had_kept_i
     site(tmp_path / "lost/site", also=initial_records([]) | records_of(trail))
     with pytest.raises(InputError, match="no token of 'ada'"):
         restore_fleet(backup, SMALL, tmp_path / "data", ["ada"], find_leftovers(disks=[tmp_path / "lost"]))
+
+
+def test_a_disk_of_an_era_before_the_backups_brings_no_token_back(tmp_path: Path) -> None:
+    """The successor has not worked since the restore that began the backup's era, and may have been revoked before."""
+
+    class Restored(Api):
+        def snapshot(self) -> Snapshot:
+            return replace(super().snapshot(), era=1)
+
+    backup = take_backup(Restored(), tmp_path / "backup")
+    acts = (Act(n, "(first token)", f"token_{what}", "ada") for n, what in ((2, "revoked"), (3, "added")))
+    trail = *backup.trail(), *(act.numbered(int(act.at_s)) for act in acts)
+    successor = TokenHash("11" * 32, Principal("ada", "analyst"))
+    site(tmp_path / "lost/site", also=initial_records([successor]) | records_of(trail))
+    with pytest.raises(InputError, match="no token of 'ada'"):
+        restore_fleet(backup, SMALL, tmp_path / "data", ["ada"], find_leftovers(disks=[tmp_path / "lost"]))

@@ -98,6 +98,7 @@ def _latest_tokens(backup: Backup, copies: list[RecordsCopy]) -> list[TokenHash]
     """A restore may have revived a token that an earlier era once had, and had since revoked or replaced.
 
     An era has had those tokens whose making is in its audit trail, and the backup's unless it came before that.
+    An era from before the backup's only takes tokens away. It may have revoked its own after this copy was written.
     """
     tokens, makings = copies[0].tokens(), copies[0].makings()
     for copy in (copy for copy in copies[1:] if copy.folder != backup.folder):
@@ -105,7 +106,8 @@ def _latest_tokens(backup: Backup, copies: list[RecordsCopy]) -> list[TokenHash]
         had = {sha256 for sha256, making in makings.items() if making in acts}
         had.update(token.sha256 for token in backup.tokens() if copy.era >= backup.manifest.era)
         revoked, makings = had - {token.sha256 for token in earlier}, copy.makings() | makings
-        names = {token.holder.name for token in tokens if token.sha256 in revoked}
+        is_later = copy.era >= backup.manifest.era
+        names = {token.holder.name for token in tokens if is_later and token.sha256 in revoked}
         tokens = [it for it in tokens if it.sha256 not in revoked] + [
             it for it in earlier if it.holder.name in names
         ]

@@ -21,7 +21,5 @@ on real processes, with a backup that `restore` then refused.
 
 **Cost.** Those calls wait for a second after a site's pause. An expired link costs the site a call.
 
-**What is left.** A site may be 20 s behind before its clock counts as wrong. The entry for an accepted loss is dated by the site that recovers, and the
+**What is left.** A site that was only seconds behind [still took those calls](a-slow-clock-judged-links.md). The entry for an accepted loss is dated by the site that recovers, and the
 UTC time that `overfly backup` prints by the machine that runs it.
-
-`tests/known_issues/test_slow_clocks.py` shows what is left.

@@ -94,7 +94,7 @@ def test_a_link_is_judged_only_by_a_clock_that_the_site_takes_to_be_right() -> N
     async def scenario(site: Site, session: aiohttp.ClientSession) -> None:
         links = [site.url + path_of(Grant("k", "f00", "", until_s), site.tokens) for until_s in (1, 2**40)]
         for is_wrong, codes in ((False, [403, 200]), (True, [503, 503])):
-            membership = Mock(has_just_woken=False, knows_the_time=not is_wrong)
+            membership = Mock(has_just_woken=False, knows_the_time=not is_wrong, is_behind=False)
             site.respond = with_right_clock(Response(headers={"ETag": '"f00"'}), membership)
             assert [await code_of(session, link) for link in links] == codes
 

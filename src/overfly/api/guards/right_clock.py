@@ -27,7 +27,7 @@ async def comes_to_know_the_time(membership: Membership) -> bool:
     # A step ahead looks like a pause, until heartbeats have shown how the clocks compare.
     while membership.has_just_woken and not membership.has_wrong_clock:
         await asyncio.sleep(SAMPLE_WALL_S)
-    return membership.knows_the_time
+    return membership.knows_the_time and not membership.is_behind
 
 
 async def refusal_for_clock(membership: Membership) -> Response | None:

@@ -29,6 +29,11 @@ def tolerated_s(clock: Clock) -> float:
     return max(TOLERATED_S, SILENT_WALL_S * clock.speed)
 
 
+def agreeing_s(clock: Clock) -> float:
+    """Return how far a site's clock may be behind the others', if it is to date or judge anything for a client."""
+    return max(SKEW_S, SILENT_WALL_S * clock.speed)
+
+
 def shifted(request: DatedTry, by_s: float) -> DatedTry:
     """Return a client's try as it would be dated by a clock that is `by_s` ahead."""
     names = ("received_s", "until_s", "tried_s")

@@ -22,7 +22,7 @@ from itertools import takewhile
 from typing import NamedTuple
 
 from overfly.ground.key_slots import shard_of
-from overfly.ground.network.clocks import tolerated_s
+from overfly.ground.network.clocks import agreeing_s, tolerated_s
 from overfly.ground.network.first_try import FirstTries
 from overfly.ground.network.messages import Heartbeat
 from overfly.ground.network.speeds import Speeds
@@ -218,6 +218,12 @@ class Membership:
         A silent site shows nothing, and one that has shut this station out for its clock is not in touch.
         """
         return self._is_vouched_for() and not self.has_just_woken
+
+    @property
+    def is_behind(self) -> bool:
+        """Whether most control sites' clocks are surely further ahead of this one's than clocks should be."""
+        heard = filter(self.hears, self._sites)
+        return 2 * sum(self.lead_s(site) > agreeing_s(self._host) for site in heard) > len(self._sites)
 
     @property
     def is_fit_to_lead(self) -> bool:

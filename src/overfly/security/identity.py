@@ -35,7 +35,7 @@ Handler = Callable[[str, asyncio.StreamReader, asyncio.StreamWriter], Awaitable[
 class Identity:
     def __init__(self, folder: Path, name: str, reject: Rejections) -> None:
         self.reject = reject
-        self._folder, self._name = folder, name
+        self.folder, self._name = folder, name
         self._files = folder / f"{name}.pem", folder / f"{name}.key"
         try:
             self.signing_key = read_control_bundle_key(folder / f"{name}.key")
@@ -57,7 +57,7 @@ class Identity:
         try:
             context = context_for_clients(*self._files)
             context.load_verify_locations(
-                self._folder / AUTHORITY
+                self.folder / AUTHORITY
             )  # OpenSSL then sends it after the certificate.
         except OSError as error:
             raise self._unusable(error) from None
@@ -129,7 +129,7 @@ class Identity:
     def _context(self, side: ssl._SSLMethod) -> ssl.SSLContext:
         try:
             context = _context_with(side, *self._files)
-            context.load_verify_locations(self._folder / AUTHORITY)
+            context.load_verify_locations(self.folder / AUTHORITY)
         except OSError as error:
             raise self._unusable(error) from None
         context.check_hostname, context.verify_mode = False, ssl.CERT_REQUIRED
@@ -138,7 +138,7 @@ class Identity:
 
     def _unusable(self, error: Exception) -> InputError:
         return InputError(
-            f"{self._folder}: needs {AUTHORITY}, {self._name}.pem and {self._name}.key as issued ({error})"
+            f"{self.folder}: needs {AUTHORITY}, {self._name}.pem and {self._name}.key as issued ({error})"
         )
 
 

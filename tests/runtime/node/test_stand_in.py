@@ -33,12 +33,19 @@ def hold_the_interpreters_lock() -> None:
     ctypes.PyDLL(None).sleep(int(CALL_WALL_S))
 
 
-@pytest.mark.parametrize("work", [compute, hold_the_interpreters_lock])
-def test_a_heartbeat_is_repeated_while_the_station_works(work: Callable[[], None]) -> None:
+@pytest.mark.parametrize(
+    ("work", "kills"), [(compute, 0), (hold_the_interpreters_lock, 0), (hold_the_interpreters_lock, 2)]
+)
+def test_a_heartbeat_is_repeated_while_the_station_works(work: Callable[[], None], kills: int) -> None:
+    """So it is after its stand-in has been killed."""
     ours, theirs = identity_of("oregon"), identity_of("svalbard")
 
     async def be_busy(process: StandInProcess) -> None:
         start_duty(process.run(stand_in := StandIn(lambda: 0), addresses, lambda _: False))
+        for _ in range(kills):
+            os.kill(killed := process.pid, signal.SIGKILL)
+            while process.pid == killed:
+                await asyncio.sleep(POLL_WALL_S)
         while True:
             await asyncio.sleep(POLL_WALL_S)
             stand_in.brief(lambda: {"svalbard": b"alive"})
@@ -58,14 +65,6 @@ def test_a_heartbeat_is_repeated_while_the_station_works(work: Callable[[], None
         held.callback(os.waitpid, station, 0)
         held.callback(os.kill, station, signal.SIGKILL)
         assert uvloop.run(listen()) == ("oregon", b"alive")
-
-
-def test_a_station_does_not_go_on_without_its_stand_in() -> None:
-    process = StandInProcess("oregon", identity_of("oregon"))
-    os.kill(process.pid, signal.SIGKILL)
-    os.waitpid(process.pid, 0)
-    with pytest.raises(OverflyError, match="stand-in has ended"):
-        uvloop.run(process.run(StandIn(lambda: 0), {}, lambda _: False))
 
 
 def test_a_stand_in_that_was_paused_with_its_station_says_nothing_until_it_is_briefed_again() -> None:
@@ -92,7 +91,5 @@ def test_a_station_does_not_go_on_if_the_line_of_its_stand_in_fails() -> None:
     with ExitStack() as held:
         addresses = lay_out_locally(small(), held).addresses("terrestrial")
         process = StandInProcess("oregon", Mock(call=AsyncMock(side_effect=KeyError)))
-        held.callback(os.waitpid, process.pid, 0)
-        held.callback(os.kill, process.pid, signal.SIGKILL)
         with pytest.raises(OverflyError, match="stand-in has ended"):
             uvloop.run(in_time(be_busy(StandIn(lambda: 0)), HUNG_WALL_S))

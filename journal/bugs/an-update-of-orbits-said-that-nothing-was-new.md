@@ -14,6 +14,7 @@ The site keeps the review, so it outlasts the term that a change of nodes ends. 
 
 **Test.** `test_a_slow_review_of_new_orbits_answers_a_later_try` and the three tests after it in `tests/simulation/test_slow_answers.py`.
 
-**Cost.** None. If the leader is lost between the commit and the answer, the next try still hears that nothing is new, as after any lost answer.
+**Cost.** None.
 
-`tests/known_issues/test_lost_answers.py` shows what is left.
+**A second fix.** If the leader was lost between the commit and the answer, the next try still heard that nothing was new. The commit now has a note of the answer, which the next leader gives to the same change, once and within a minute of wall time.
+The jobs that lose something have been planned again by then, so the answer says that they are not known. The test is `test_an_update_of_the_orbits_says_what_it_changed_though_the_leader_is_lost`.

@@ -117,6 +117,25 @@ def test_a_slow_review_of_new_orbits_answers_a_later_try(
     assert key in said.jobs and len(stage.all("fleet_changed")) == (not is_dry_run)
 
 
+@pytest.mark.parametrize("is_lost", [True, False])
+def test_an_update_of_the_orbits_says_what_it_changed_though_the_leader_is_lost(
+    tmp_path: Path, monkeypatch: Patch, is_lost: bool
+) -> None:
+    stage, plans = planned(tmp_path, *CROWD)
+    _, camera = last_camera(plans)
+    slow_reviews(monkeypatch)
+    draft = manoeuvre(stage, camera)
+    assert "is made" in answer(stage, service(stage).change_orbits(draft)).reason
+    if is_lost:
+        stage.strike("reboot", stage.leader(), for_s=600)
+        stage.until("elected")
+        stage.run(60)
+    said = msgspec.json.decode(ask_until_answered(stage, draft)[-1].body, type=OrbitsChanged)
+    assert (said.version, said.satellites, said.are_jobs_unknown) == (2, (camera,), is_lost)
+    again = msgspec.json.decode(ask_until_answered(stage, draft)[-1].body, type=OrbitsChanged)
+    assert (again.version, again.satellites) == (2, ())
+
+
 def test_a_slow_review_outlasts_the_term_that_its_change_ends(tmp_path: Path, monkeypatch: Patch) -> None:
     stage, plans = planned(tmp_path, *CROWD)
     _, camera = last_camera(plans)

@@ -117,7 +117,8 @@ def _in_words(done: OrbitsChanged, *, is_dry_run: bool) -> str:
             f"Version {done.version} {'would hold' if is_dry_run else 'holds'} from {done.from_s:.15g} s."
         ]
         lines += [f"  {what}: {_some(names)}" for what, names in parts.items() if names]
-        lines += [f"  Jobs that lose something by it: {_some(done.jobs)}"]
+        jobs = "not known; see `overfly incidents`" if done.are_jobs_unknown else _some(done.jobs)
+        lines += [f"  Jobs that lose something by it: {jobs}"]
     if done.foreign:
         lines += [f"  Passed over, since they are not in the fleet: {done.foreign}"]
     return "\n".join((*lines, *map(_manoeuvre, done.manoeuvres)))

@@ -190,6 +190,8 @@ class OrbitsChanged(Extensible, frozen=True):
     """The nodes that have other hardware."""
     foreign: int = 0
     """How many satellites of the file are not in the fleet, and were passed over."""
+    are_jobs_unknown: bool = False
+    """Whether `jobs` is empty only because an earlier try has made the change, and its list is gone."""
 
 
 class Almanac:

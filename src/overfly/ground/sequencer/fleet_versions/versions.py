@@ -36,6 +36,7 @@ from overfly.ground.sequencer.mutex import Mutex
 from overfly.ground.sequencer.operators.vitals import Vitals
 from overfly.ground.stream.changes import FleetChanged
 from overfly.model.calls.audit_log import AnyEntry
+from overfly.model.calls.preconditions import ORBITS_VERSION
 from overfly.model.errors import InputError, Unavailable
 from overfly.model.events.failures import WrongFleet
 from overfly.model.fleets.almanac import FIRST_VERSION, Almanac, FleetVersion, OrbitsChanged
@@ -116,6 +117,7 @@ class Versions:
     async def recover(self, records: Reads) -> None:
         host, fleet = self._host, self._state.fleet
         stored = await read_fleet_records(records)
+        self._reviews.inherit(await records.get(ORBITS_VERSION))
         if changed := unstated_change(stored, host.fleet_file):
             reason = (
                 f"this site's fleet file is not the one that the fleet runs on ({changed}); start it with that one, "
@@ -237,8 +239,6 @@ class Versions:
         if not await self._preparation.is_done_soon(after):
             return STILL_MENDING
         self._require_possible(nodes)  # Jobs have been admitted meanwhile.
-        if not asked.is_dry_run:
-            await self._commit(outlook, also, acts + [act_of(new)] * waits)
         said = OrbitsChanged(
             new.number if is_new else before.latest,
             new.from_s if is_new else before.last_from_s,
@@ -251,6 +251,11 @@ class Versions:
             nodes.leaving,
             nodes.refitted,
         )
+        if not asked.is_dry_run:
+            note = {ORBITS_VERSION: self._reviews.note_of(asked, said)} if is_new else {}
+            await self._commit(outlook, also | note, acts + [act_of(new)] * waits)
+            if (made := self._reviews.take_inherited(asked)) and not is_new:
+                return Answer(201, body=json.encode(made))
         if not is_new:
             return Answer(200, body=json.encode(said))
         left = self._outlook if asked.is_dry_run else outlook
@@ -273,9 +278,8 @@ class Versions:
             return Answer(
                 409, reason=f"version: {draft.number} is another change already; give the next number"
             )
-        return Answer(
-            200, body=json.encode(OrbitsChanged(draft.number, version.from_s, version.satellites, ()))
-        )
+        said = OrbitsChanged(draft.number, version.from_s, version.satellites, (), are_jobs_unknown=True)
+        return Answer(200, body=json.encode(said))
 
     def _require_possible(self, nodes: RosterChange) -> None:
         refuse_retired(nodes.joining, self._start.retired)

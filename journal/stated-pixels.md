@@ -53,7 +53,7 @@ At first only a shot said that it lacked the band. So a tile of mixed scenes los
 | a mask after the pixels of each output | Not built. It adds a bit to each pixel, and a large capture would have to read its scenes a second time after its last row. |
 | 0 in the fourth band, as in a product, and a header that says so | Chosen. It adds nothing to the pixels, and a large capture writes it strip by strip. Green is put back when the output is read. |
 
-Each built-in step resamples the marks as it does the pixels, so it does that work twice, though only on mixed scenes. The shot's word remains for a plug-in, since nothing says where that moves a pixel.
+Each built-in step resamples the marks as it does the pixels, so it does that work twice, though only on mixed scenes. Nothing says where a plug-in moves a pixel, so [its runs with other stand-ins](bugs/a-plug-in-lost-measured-near-infrared.md) tell.
 The first marks were 0 for a measured pixel. GDAL's mean turns a 0 into 1, since 0 is its no-data value, so `change` lost all of its pixels. They are now 1 and 255.
 
 ## What it cost the main job

@@ -1,6 +1,7 @@
 """Beside scenes without near infrared, a product keeps what was measured, and shows no green in its place."""
 
 import json
+from collections.abc import Sequence
 from importlib.metadata import EntryPoint, EntryPoints
 from pathlib import Path
 
@@ -14,13 +15,14 @@ from overfly.imaging import registry
 from overfly.imaging.change_bands import LEAST_MARKED, UNCHANGED
 from overfly.imaging.grid import Grid
 from overfly.imaging.imager import Imager
+from overfly.imaging.operations import Context, Operation, mosaic
 from overfly.imaging.product import describe
-from overfly.imaging.raster import Shot
+from overfly.imaging.raster import Raster, Shot
 from overfly.imaging.windows import centres
 from overfly.model.errors import OverflyError
 from overfly.model.fleets.fleet import Fleet
 from overfly.orders.stac import _grid_properties, _image_asset
-from tests.imaging.ordering import BAY, product_of, values_of
+from tests.imaging.ordering import BAY, as_tried, product_of, values_of
 from tests.imaging.test_change import PLACE, SIDE, all_over, coloured, fleet_with, patches
 from tests.imaging.test_imagery import FELLED, FOREST
 from tests.imaging.test_stated_pixels import CLEAR, joined
@@ -211,3 +213,36 @@ def test_a_plug_ins_state_is_not_taken_for_a_need_of_near_infrared(
             product_of(fleet, "own", [BAY])
     else:
         assert len(json.loads(product_of(fleet, "own", [BAY]))["features"]) == 1
+
+
+def passed_on(inputs: Sequence[Raster], context: Context) -> Raster:
+    return inputs[0]
+
+
+def blurred(inputs: Sequence[Raster], context: Context) -> Raster:
+    pixels = inputs[0].pixels
+    east = np.concatenate([pixels[:, 3:], pixels[:, -3:]], axis=1)
+    return replace(
+        inputs[0], pixels=np.where(east != 0, (pixels // 2 + (east + 1) // 2), pixels) * (pixels != 0)
+    )
+
+
+def west_end(inputs: Sequence[Raster], context: Context) -> Raster:
+    pixels = inputs[0].pixels.copy()
+    pixels[:, 10:] = 0
+    return replace(inputs[0], pixels=pixels)
+
+
+@pytest.mark.parametrize("pixel_m", [None, 300])
+@pytest.mark.parametrize("edge", [10.1, 10.158])
+@pytest.mark.parametrize("plug_in", [passed_on, mosaic, blurred, west_end])
+def test_a_plug_in_keeps_the_near_infrared_that_was_measured_and_blends_no_green_in(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, plug_in: Operation, edge: float, pixel_m: float | None
+) -> None:
+    """The scenes meet within the first of two tiles, or just within the second."""
+    fleet = as_tried(monkeypatch, measured_in(tmp_path, edge > LONS), plug_in)
+    product = product_of(fleet, "own", [(10, 1, 10.3, 1.1)], pixel_m)
+    values = values_of(product)
+    assert describe(product).bands[3] == "near infrared"
+    assert set(values[3].compressed()) == {MEASURED} and not values[3, :, -10:].count()
+    assert values[3, :, :10].count() == values[0, :, :10].count() > 0

@@ -202,13 +202,13 @@ class Imager:
 
         def run_plug_in(inputs: list[Any], context: Context) -> Result:
             faulthandler.enable()
-            inputs = [replace(it, unmeasured=None) if isinstance(it, Raster) else it for it in inputs]
             inputs = [as_ordered_for(cost, it, context) for it in inputs]
             earth = WatchedEarth(context.earth)
             given = replace(context, earth=cast(Earth, earth), keeps_resolution=cost.yields == "detections")
 
             def attempt(read: Sequence[Any]) -> Result:
                 operation = find_operation(call.op)
+                read = [replace(it, unmeasured=None) if isinstance(it, Raster) else it for it in read]
                 try:
                     result: object = operation(read, given, **self._arguments(call))
                 except SceneUnreadable:  # That is not the plug-in's fault, and may pass.

@@ -2,7 +2,7 @@
 
 The cloud mask needs a fourth band to tell water, and every recipe has that mask. So between steps, a capture of a scene
 with three bands has a copy of green there, and its shot says so. If only some pixels have such a copy, the raster
-states which, and each built-in step passes that on. A plug-in cannot, so for it whole tiles count.
+states which, and each built-in step passes that on. A plug-in is run with other stand-ins, which shows where they go.
 """
 
 from collections.abc import Callable, Sequence
@@ -144,26 +144,42 @@ def _have_gaps(inputs: Sequence[Result]) -> bool:
 def _if_agreed(result: Result, run: _Run, inputs: Sequence[Result], earth: WatchedEarth) -> Result | None:
     """Return `result` if each stand-in gives it too.
 
-    A fourth band that only passes the stand-in on may differ, if the shots say where that band is to be emptied.
+    A fourth band that only passes the stand-in on may differ. The result then states where, or else its shots do.
     """
-    is_same = True
-    is_stated = not earth.has_lacked or all(shot.lacks_infrared for it in inputs for shot in it.shots)
-    for stand_in in (_specks, _white, _ramp):
+
+    def run_with(stand_in: _StandIn, read: Sequence[Result]) -> Result:
         earth.stand_in = stand_in
-        again = run([_with(stand_in, it) if isinstance(it, Raster) else it for it in inputs])
+        again = run([_with(stand_in, it) if isinstance(it, Raster) else it for it in read])
         earth.stand_in = None
-        if isinstance(result, Raster) and isinstance(again, Raster) and result.measure == NEAR_INFRARED:
-            if not np.array_equal(result.pixels[..., :3], again.pixels[..., :3]):
-                return None
-            is_same &= np.array_equal(result.pixels, again.pixels)
-        elif not _is_same(result, again):
+        return again
+
+    if not (isinstance(result, Raster) and result.measure == NEAR_INFRARED):
+        return result if all(_is_same(result, run_with(it, inputs)) for it in _STAND_INS) else None
+    shots, differs = [shot for it in inputs for shot in it.shots], np.zeros(result.words.shape, np.bool_)
+    for stand_in in _STAND_INS:
+        again = run_with(stand_in, inputs)
+        if not (isinstance(again, Raster) and np.array_equal(result.pixels[..., :3], again.pixels[..., :3])):
             return None
-    if not (is_same or is_stated):
+        differs |= result.pixels[..., 3] != again.pixels[..., 3]
+    if differs.any() and earth.has_lacked and not all(shot.lacks_infrared for shot in shots):
         return None
-    is_own = is_same and _have_gaps(inputs)
-    if is_own and isinstance(result, Raster) and result.measure == NEAR_INFRARED and result.has_data.any():
+    if not _have_gaps(inputs):
+        return result
+    is_stated = any(isinstance(it, Raster) and it.unmeasured is not None for it in inputs)
+    is_mixed = is_stated or not all(shot.lacks_infrared for shot in shots)
+    # It may only have left out the pixels that lack the band, so the others are changed too.
+    is_own = not differs.any() and result.has_data.any()
+    if is_own and (not is_mixed or _is_same(result, run_with(_white, list(map(_whitened, inputs))))):
         return replace(result, measure="measurement")  # Its fourth band is its own, and must not be emptied.
-    return result
+    return with_unmeasured(replace(result, shots=tuple(shots)), differs) if is_mixed else result
+
+
+def _whitened(given: Result) -> Result:
+    if not (isinstance(given, Raster) and given.measure == NEAR_INFRARED):
+        return given
+    pixels = as_pixels(given.words | np.uint32(0xFF000000) * given.has_data)
+    pixels.setflags(write=False)
+    return replace(given, pixels=pixels)
 
 
 def _is_same(one: Result, other: Result) -> bool:
@@ -173,7 +189,8 @@ def _is_same(one: Result, other: Result) -> bool:
 def _with(stand_in: _StandIn, raster: Raster) -> Raster:
     pixels = raster.pixels.copy()
     for box in infrared_gaps(raster):
-        pixels[box][..., 3] = stand_in(*raster.words[box].shape) * (raster.words[box] != 0)
+        is_lacking = raster.words[box] != 0 if raster.unmeasured is None else raster.unmeasured[box]
+        np.copyto(pixels[box][..., 3], stand_in(*is_lacking.shape), where=is_lacking)
     pixels.setflags(write=False)
     return replace(raster, pixels=pixels)
 
@@ -193,3 +210,6 @@ def _white(height: int, width: int) -> _Plane:
 def _ramp(height: int, width: int) -> _Plane:
     """A ramp from corner to corner moves what looks for values between two bounds."""
     return np.add.outer(np.linspace(0.5, 127.5, height), np.linspace(0.5, 127.5, width)).astype(np.uint8)
+
+
+_STAND_INS = _specks, _white, _ramp

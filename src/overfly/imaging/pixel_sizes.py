@@ -8,11 +8,13 @@ from msgspec.structs import replace
 
 from overfly.imaging.camera import window_of
 from overfly.imaging.grid import LONGEST_DEG_M, MIN_PIXELS, grid_at, union
+from overfly.imaging.infrared import with_blends_unmeasured
 from overfly.imaging.operations import Context, mosaic
 from overfly.imaging.raster import Detections, Layers, Raster, Result
 from overfly.imaging.windows import centres
 from overfly.model.errors import OverflyError
 from overfly.model.fleets.fleet import OpCost
+from overfly.model.jobs.job import MOSAIC
 
 _SLACK = 1.02
 """A pixel counts as the ordered one if their sides differ by less than this factor."""
@@ -29,7 +31,7 @@ def as_ordered_for(cost: OpCost, given: Result, context: Context) -> Result:
     pixel_deg = context.pixel_deg * math.sqrt(cost.pixel_ratio)
     if given.fits_its_area and 1 / _SLACK < _pixel_deg(given) / pixel_deg < _SLACK:
         return given
-    return replace(mosaic([given], replace(context, pixel_deg=pixel_deg)), shots=given.shots)
+    return _resampled(given, replace(context, pixel_deg=pixel_deg))
 
 
 def as_ordered_of(op: str, result: Result, context: Context) -> Result:
@@ -48,7 +50,7 @@ def as_ordered_of(op: str, result: Result, context: Context) -> Result:
     if 1 / _SLACK < ratio < _SLACK and (not isinstance(result, Raster) or result.fits_its_area):
         return result
     if isinstance(result, Raster):
-        return mosaic([result], context)
+        return _resampled(result, context)
     grid = grid_at(result.area, context.pixel_deg)
     lons, lats = centres(grid, grid.lon)
     rows = ((lats - own.lat) // own.lat_per_row).clip(0, own.height - 1).astype(np.int64)
@@ -69,6 +71,10 @@ def least_for_wanted(inputs: Sequence[Result], ground: float | None) -> int:
     if (pixel_ground := wanted.ground / MIN_PIXELS) < (_FINEST_OF_CELLS * min(map(_pixel_deg, shared))) ** 2:
         return 0
     return math.ceil((ground or union([it.area for it in shared]).ground) / pixel_ground)
+
+
+def _resampled(raster: Raster, context: Context) -> Raster:
+    return with_blends_unmeasured(MOSAIC, mosaic([raster], context), [raster], context)
 
 
 def _pixel_deg(image: Raster | Layers) -> float:

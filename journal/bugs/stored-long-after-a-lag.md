@@ -38,8 +38,13 @@ In swarm seed 100001053200473, at `031010c3`, a fetched piece lay unread for 72 
 
 **Fix.** If any timer has been late since a stale piece was sent, the site first asks its sender whether it still has that output. A fetched piece that is dropped is now fetched again, where it was forgotten.
 
-**What failed.** To ask about every stale piece held up deliveries on a slow network that had no fault. So a piece that the network alone holds up is still stored: `tests/known_issues/test_slow_crossings.py`.
+**What failed.** To ask about every stale piece held up deliveries on a slow network that had no fault.
 
 **Tests.** `test_a_slow_site_stores_no_piece_that_its_sender_has_long_let_go` and `test_a_fetched_piece_that_is_read_late_is_stored_if_its_sender_still_has_it`.
 
 **Cost.** One round trip for such a piece.
+
+## The network alone
+
+A site now also asks about a piece that has been on its way for over one and a half wall seconds, whatever its own timers did. That is three quarters of what the check allows a real host.
+To ask from 30 mission seconds on failed as before. A plain station cannot ask, and still stores such a piece. The test is `tests/simulation/test_slow_crossings.py`.

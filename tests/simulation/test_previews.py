@@ -13,10 +13,13 @@ from typer.testing import CliRunner
 from overfly.audit.check import check
 from overfly.cli.app import app
 from overfly.ground.network import messages as msg
+from overfly.ground.records.registry import Registry
 from overfly.model.calls.principal import FIRST_OPERATOR, Principal
 from overfly.model.jobs.expiry import ExpiryChange
+from overfly.model.jobs.job import JobRecord
 from overfly.model.messaging.bundles import ControlBundle
 from overfly.model.messaging.previews import Picture, Preview
+from overfly.model.ports import sleep
 from overfly.model.timeouts import FROZEN_WALL_S
 from overfly.runs.events import read_events
 from overfly.workloads.workload import Submission, write_workload
@@ -199,3 +202,27 @@ def test_a_preview_that_is_not_as_its_satellite_signed_it_is_not_kept(tmp_path: 
     assert not keeper.shelf.jobs
     keeper.handle(msg.KeepPreview(genuine))
     assert stage.until("previewed")["job"] == "a"
+
+
+def test_a_site_that_is_paused_as_it_reads_the_record_logs_no_preview_that_has_gone_meanwhile(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage, paused = Stage(tmp_path, chain(preview=True)), list[str]()
+    stage.until("captured")
+    read = Registry.records
+
+    async def read_and_be_paused(registry: Registry, keys: list[str]) -> list[JobRecord | None]:
+        records = await read(registry, keys)
+        machines = stage.world.machines
+        site = next(it for it in stage.world.fleet.sites if machines[it].core.registry is registry)
+        if not paused and site != stage.leader():
+            paused.append(site)
+            stage.strike("pause", site, for_s=900)
+            await sleep(machines[site], 1)
+        return records
+
+    monkeypatch.setattr(Registry, "records", read_and_be_paused)
+    stage.until("fault")
+    assert stage.ask(stage.leader(), "cancel", "a").code == 200
+    stage.run(1500)
+    assert not stage.all("previewed", node=paused[0])

@@ -20,7 +20,8 @@ sender names each job that loses a slot by that.
 If an oversize piece costs another its slot, that is logged at the end of the line which the two have shared.
 
 Lag at either end costs only the time that it takes. A turn is refused only if the line is taken, never for having been
-asked late, and an answer counts for as long as its station does not count as silent.
+asked late, and an answer counts for as long as its station does not count as silent. Its piece keeps its slot
+meanwhile.
 
 Messages other than job data are small, and do not come this way.
 """
@@ -302,7 +303,6 @@ class Backhaul:
         if turn := self._turns.get(turn_id):
             silent_s = self._host.now() + SILENT_WALL_S * self._host.speed
             turn.is_overdue = True
-            self.queue.take_slot_from(turn.queued)
             self._busy_until_s[turn.queued.crossing.peer] = silent_s
             self._host.at(silent_s, partial(self._give_up, turn_id))
             if turn.queued.crossing.replaces:
@@ -310,6 +310,7 @@ class Backhaul:
 
     def _give_up(self, turn_id: str) -> None:
         if turn := self._turns.pop(turn_id, None):
+            self.queue.take_slot_from(turn.queued)
             self._ask_again(turn, self._host.now())
 
     def _ask_again(self, turn: _Turn, at_s: float) -> None:

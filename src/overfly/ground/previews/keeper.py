@@ -72,11 +72,14 @@ class PreviewKeeper:
     async def _shelve_waiting(self) -> None:
         host, self._is_shelving = self._host, True
         while jobs := list(islice(self._waiting.jobs, msg.MAX_ASKED)):
+            frozen_s = host.frozen_s
             try:
                 wanted = await self._wanted(jobs)
             except Unavailable:
                 await sleep(host, BEAT_WALL_S * host.speed)
                 continue
+            if host.frozen_s > frozen_s:
+                continue  # The products may have been deleted while this site was paused.
             for preview in [preview for job in jobs for preview in self._waiting.remove(job)]:
                 if (output := preview.output).job_id in wanted and self.shelf.add(preview):
                     self.shelved_s = host.now()

@@ -18,10 +18,12 @@ from overfly.ground.products.transfer import PUSH_AGAIN_BYTES, PieceTransfer
 from overfly.model.future import spawn
 from overfly.model.jobs.plan import Output
 from overfly.model.ports import StationHost, call_next_turn
-from overfly.model.timeouts import BEAT_WALL_S, POLL_WALL_S, ROUND_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, POLL_WALL_S, ROUND_WALL_S, SILENT_WALL_S
 
 FRESH_S = 5.0
 """A piece that was sent no longer ago than this can still be durable in time, wherever it has waited."""
+_CRAWL_WALL_S = SILENT_WALL_S + ROUND_WALL_S
+"""A large piece may take this long on a sound network. To ask about each such piece would hold deliveries up."""
 
 
 class Freshness:
@@ -104,14 +106,19 @@ class PieceIntake:
     def _take_forwarded(self, forwards: list[msg.Forward]) -> None:
         sure, doubted = list[msg.Forward](), list[msg.Forward]()
         for one in forwards:
-            (
-                doubted
-                if one.sent_s < self._freshness.slowed_s and self._freshness.is_stale(one.sent_s)
-                else sure
-            ).append(one)
+            (doubted if self._is_doubted(one) else sure).append(one)
         for run in _by_source(doubted):
             spawn(self._store_if_still_held(run))
         self._store_forwarded(sure)
+
+    def _is_doubted(self, forward: msg.Forward) -> bool:
+        """Return whether a piece is stale, and either this station or a very slow network has kept it waiting.
+
+        A plain station cannot ask the sender, so a doubt of the network would leave it with no piece at all.
+        """
+        host, freshness, sent_s = self._host, self._freshness, forward.sent_s
+        has_crawled = self._transfer.is_site and sent_s < host.now() - _CRAWL_WALL_S * host.speed
+        return (has_crawled or sent_s < freshness.slowed_s) and freshness.is_stale(sent_s)
 
     async def _store_if_still_held(self, run: list[msg.Forward]) -> None:
         """Store pieces that have been long on their way only on word that their sender has not let them go.

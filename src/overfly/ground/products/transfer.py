@@ -73,7 +73,7 @@ class PieceTransfer:
     ) -> None:
         """`take` is given a station that has been fetched from, and then each encoded `Forward` of its batch."""
         self._host, self._settings, self._store, self._calls = host, fleet.settings, store, calls
-        self._is_site = host.name in fleet.sites
+        self.is_site = host.name in fleet.sites
         self._is_stored, self._take, self._read = is_stored, take, read
         self._waiting_bytes = Counter[str]()
         self._queues: dict[str, _Queue] = {}
@@ -105,7 +105,7 @@ class PieceTransfer:
         return Answer(200, body=codec.encode(batch)) if size_bytes else Answer(404)
 
     def offered(self, offer: msg.Offer) -> None:
-        if not self._is_site or self._store.account.is_refusing:
+        if not self.is_site or self._store.account.is_refusing:
             return  # The pieces would cross only to be refused. They are offered again.
         queue = self._queues.setdefault(offer.station, _Queue())
         wanted = offer.pieces[: MAX_OFFERED - len(queue.pieces)]
@@ -134,7 +134,7 @@ class PieceTransfer:
         The pieces wait in memory meanwhile. So if too much of one station's does, they are fetched again later.
         A plain station may not ask. It waits for the next offer.
         """
-        if not self._is_site:
+        if not self.is_site:
             return None
         station, output = forwards[0].station, forwards[0].piece.output
         size_bytes = sum(len(forward.data) + PUSH_AGAIN_BYTES for forward in forwards)

@@ -2,17 +2,17 @@
 
 from pathlib import Path
 
-from tests.known_issues.marks import known_issue_with_control, promised
+import pytest
+
 from tests.simulation import test_lost_copies
 from tests.simulation.test_lost_copies import Loses, stores_a_piece_long_let_go
 
 lost = test_lost_copies.lost
 
 
-@known_issue_with_control("a site whose timers keep time stores a fetched piece however old it is")
+@pytest.mark.parametrize("is_triggered", [True, False])
 def test_a_site_stores_no_piece_that_the_network_brings_long_after_its_sender_let_it_go(
     tmp_path: Path, lost: list[Loses], is_triggered: bool
 ) -> None:
     is_stored = stores_a_piece_long_let_go(tmp_path, lost, is_fetched=True, lag_s=0 if is_triggered else 29)
-    with promised():
-        assert not is_stored
+    assert not is_stored

@@ -1,15 +1,17 @@
-# Two broken links look like an outage
+# Two broken links looked like an outage
 
 **Mechanism.** Blame. **Harm.** Wrong answer.
 
-**Found by** the swarm.
-
 **How it showed.** In seed 50305073, two neighbours of a healthy satellite each missed a contact with it, two seconds apart. It was judged down, and `plan_broken` named a job that used neither link.
+
+**Found by.** The swarm.
 
 **Cause.** Two witnesses make a verdict. The satellite's own report came a second after it.
 
-**Fix.** None yet. Until that report comes, the evidence is that of a real outage. To hold the failure back, ground control would have to remember the verdict across the repair, and log it once it is borne out.
+**Fix.** If a verdict rests on just two open contacts that have broken, the jobs' reviews wait ten seconds. A healthy satellite reports those contacts as soon as its neighbours do, which clears it.
 
-**Tests.** `tests/known_issues/test_two_broken_links.py`, an expected failure.
+**Test.** `tests/ground/jobs/test_two_broken_links.py`.
 
-**Cost.** A needless repair, and a failure event that names an untouched job.
+**Cost.** Some repairs after a real outage begin ten mission seconds later.
+
+**What remains.** A satellite with no third link cannot report in that time, and is then out of reach as if it were down.

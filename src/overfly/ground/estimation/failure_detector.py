@@ -298,6 +298,12 @@ class FailureDetector:
         is_doubtful = all(miss.alone_since_s is not None for miss in misses)
         return {miss.witness for miss in misses if is_doubtful}
 
+    def may_have_lost_only_links(self, name: str) -> bool:
+        """Return whether all that puts a node down is two open contacts that have broken. It may have had others."""
+        witnesses = [miss.witness for miss in self._nodes[name].misses] if name in self._nodes else []
+        cut_from = {contact.witness for contact in self._broken if contact.peer == name}
+        return name in self.down and len(witnesses) == 2 and cut_from.issuperset(witnesses)
+
     def latest_outage(self, name: str) -> Outage | None:
         node = self._nodes.get(name)
         return node.outages[-1] if node and node.outages else None

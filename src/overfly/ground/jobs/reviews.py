@@ -6,6 +6,9 @@ announced, when its room in a store is taken, and when its product is overdue.
 A plan whose commands are still held back is reviewed when they leave, since what is over by then does it no harm. Only
 an announced outage, taken room, new orbits, or a satellite that seems to be lost for good, has it reviewed before.
 
+Two links of a healthy satellite that break together look like its outage. It reports them as soon as its neighbours
+do, so after such a verdict the review waits a few seconds for its own word.
+
 A repair never waits for a lost node. But most nodes come back within minutes with all that they held, and by then the
 repair may have cost half an hour. That is why the return of a node that was blamed causes a search for a faster plan.
 Most such searches gain nothing, so they are spaced out, and are put off while the planners are behind.
@@ -22,6 +25,7 @@ from overfly.ground.jobs.events import Reported
 from overfly.ground.records.schema import LiveJob
 from overfly.model.jobs.history import REPAIRS, Cause
 from overfly.model.jobs.plan import Plan
+from overfly.model.messaging.messages import ON_TIME_S
 from overfly.model.timeouts import BEAT_WALL_S
 
 _MAX_DOUBLINGS = 30
@@ -70,6 +74,8 @@ class Reviews:
         self.is_wanted = True
         if node not in self._state.detector.down:
             self._returned.add(node)
+        elif self._state.detector.may_have_lost_only_links(node):
+            self._not_before_s = max(self._not_before_s, self._state.now_s + ON_TIME_S)
 
     def check_outages(self, plan: Plan) -> None:
         """Schedule a review if the plan needs a node during a planned outage. Call this for each new plan or outage."""

@@ -1,13 +1,14 @@
 """Two links of one satellite that break together look like its outage, until its own report comes."""
 
+import pytest
+
 from overfly.ground.jobs.events import NodeChanged
 from overfly.model.messaging.messages import MissedContact
 from tests.ground.jobs.transcript import Transcript
 from tests.ground.one_job import MERGER, OTHER, WITNESS
-from tests.known_issues.marks import known_issue_with_control, promised
 
 
-@known_issue_with_control("two broken links of a healthy satellite name jobs that use neither")
+@pytest.mark.parametrize("is_triggered", [True, False])
 def test_links_that_a_job_does_not_use_do_not_name_it(is_triggered: bool) -> None:
     job = Transcript().start()
     job.at(60)
@@ -16,5 +17,13 @@ def test_links_that_a_job_does_not_use_do_not_name_it(is_triggered: bool) -> Non
     said = job.on(NodeChanged(MERGER))
     job.at(61)
     said += job.regains(MERGER)
-    with promised():
-        assert not any(line.startswith("failure") for line in said)
+    assert not any(line.startswith("failure") for line in said)
+
+
+def test_a_satellite_that_stays_silent_after_two_broken_links_is_blamed_within_seconds() -> None:
+    job = Transcript().start()
+    job.at(60)
+    for witness in (WITNESS, OTHER):
+        job.state.detector.suspect(witness, MissedContact(MERGER, 60, cut_until_s=200))
+    job.on(NodeChanged(MERGER))
+    assert any(line.startswith("failure") for line in job.timer_fires()) and job.clock.now_s <= 70

@@ -34,7 +34,7 @@ from overfly.model.future import Future, attempt
 from overfly.model.jobs.job import Answer, Job
 from overfly.model.jobs.job_format import fingerprint
 from overfly.model.ports import Clock
-from overfly.model.timeouts import CALL_WALL_S, LEADER_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, LEADER_WALL_S
 
 
 @dataclass
@@ -103,8 +103,8 @@ class Submissions:
         """By key, the oldest first: since when each submission is being decided, and its mark."""
         self._displaced: dict[tuple[str, str, str], Submission] = {}
         """Those whose client may try again, but under whose key another job or sender has been tried since."""
-        self._seen: set[tuple[str, str, float]] = set()
-        """The tries that came promptly and may come again, each as its key, its site and when that received it."""
+        self._seen: dict[tuple[str, str], list[float]] = {}
+        """The tries that came promptly and may come again: by their key and site, when that received them."""
         self._refused_s = self._clock.now()
         """When any job was last refused.
 
@@ -150,7 +150,7 @@ class Submissions:
         job, received_s, who, site = request.job, request.received_s, request.who, request.caller
         was_held_up = not self._is_listening(received_s)
         first_s, this_try = received_s, (job.key, site, received_s)
-        came_promptly = not was_held_up or this_try in self._seen
+        came_promptly = not was_held_up or self._was_seen(job.key, site, received_s)
         shared_until_s, submitted_s = -math.inf, received_s - request.queued_s
         if self._displaced and (own := self._displaced.get(_identity(job, who))):
             first_s, submitted_s = min(first_s, own.first_s), min(submitted_s, own.submitted_s)
@@ -216,13 +216,13 @@ class Submissions:
         may_come_again: bool,
     ) -> None:
         """Let the tries go on that wait for a submission, and remember it for as long as another may come."""
-        (_, site, received_s), shared_until_s = this_try, submission.shared_until_s
+        (key, site, received_s), shared_until_s = this_try, submission.shared_until_s
         membership, now_s = self._state.membership, self._clock.now()
         at, retry_s = partial(self._state.term.at, self._clock), membership.first_tries.retry_s
         del self._deciding[submission.job.key]
         if may_come_again and came_promptly:
-            self._seen.add(this_try)
-            at(now_s + retry_s, lambda: self._seen.discard(this_try))
+            self._seen.setdefault((key, site), []).append(received_s)
+            at(now_s + retry_s, partial(self._forget_seen, key, site, received_s))
         elif may_come_again:
             at(now_s, lambda: membership.missed(site))
         knows_first_try = submission.first_s < received_s or came_promptly
@@ -244,6 +244,16 @@ class Submissions:
         before, submission.latest_try = submission.latest_try, (site, received_s)
         if before != submission.latest_try and received_s < before[1] + self._state.wall(LEADER_WALL_S):
             submission.has_overlapped = True
+
+    def _was_seen(self, key: str, site: str, received_s: float) -> bool:
+        """Each sending of a try is dated anew, by the latest estimate of its site's clock: see `network/clocks.py`."""
+        near_s = self._state.wall(BEAT_WALL_S)
+        return any(abs(seen_s - received_s) < near_s for seen_s in self._seen.get((key, site), ()))
+
+    def _forget_seen(self, key: str, site: str, received_s: float) -> None:
+        (times_s := self._seen[key, site]).remove(received_s)
+        if not times_s:
+            del self._seen[key, site]
 
     def _is_listening(self, received_s: float) -> bool:
         """Return whether a request received at `received_s` is so recent that its client must still be waiting."""

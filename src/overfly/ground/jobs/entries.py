@@ -96,7 +96,7 @@ class Entries:
     def ending(self, record: JobRecord, live: LiveJob, *, has_details: bool) -> act.SaveEnd:
         """Return a write of the job's end. Without `has_details`, its history leaves out its steps and transfers."""
         ended_s = self._state.now_s
-        record = replace(record, ended_s=ended_s, setback=self._setbacks.latest)
+        record = replace(record, ended_s=ended_s, setback=self._setbacks.latest or self._latest_detour())
         if has_details:
             history = live.history(record, self._telemetry.runs(), self._state.fleet)
             history = replace(history, tasks=tuple(map(self._as_flown, history.tasks)))
@@ -105,6 +105,13 @@ class Entries:
         else:
             history = JobHistory(record, live.job, live.revisions, (), ())
         return act.SaveEnd(history, earliest_due_s=record.due_s - live.unseen_s)
+
+    def _latest_detour(self) -> str | None:
+        """Describe the last time that a satellite has gone round a failed contact by itself, if one has."""
+        detours = [detour for detour in self._telemetry.detours.values() if not detour.is_late]
+        if (last := max(detours, key=lambda detour: detour.at_s, default=None)) is None:
+            return None
+        return f"detour about {', '.join(sorted(set(last.about)))}, taken at {last.at_s:.0f} s"
 
     def _as_flown(self, step: PlacedStep) -> PlacedStep:
         """Give a capture the length that it had with the camera of its time. Around a refit, its slot is longer."""

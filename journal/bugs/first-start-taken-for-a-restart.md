@@ -13,7 +13,10 @@ A replaced host knows of no earlier start either, so the leader believes it only
 **Test.** `test_a_start_on_a_new_host_is_a_restart_only_of_a_node_that_had_been_heard` fails with the old rule. The test that failed in CI passed our one run with that rule, so the cause of that failure is still unproven.
 `test_a_late_first_start_is_no_restart_and_an_operator_sees_hosts_die` fails if real hosts do not say that a start is their first.
 
-**Cost.** One field in each of the two messages. If a host is replaced and the leader changes too, the outage ends as `over`, and not as `restarted`.
+**Cost.** One field in each of the two messages.
 
-**What is left.** The sites keep the list of nodes that have been heard only in memory, so it is lost if they all restart. And nobody can tell the restart of a satellite
-that has never been heard from a late first start. `tests/known_issues/test_new_hosts.py` shows both.
+**Later.** The list of nodes that have been heard was only in memory, and was lost if all sites restarted. It is now saved within five mission minutes of each addition:
+`test_an_outage_ends_as_restarted_if_a_host_is_replaced_while_all_sites_restart`.
+
+**What is left.** Nobody can tell the restart of a satellite
+that has never been heard from a late first start. `tests/known_issues/test_new_hosts.py` shows that.

@@ -1,15 +1,20 @@
-# Room is called taken after it is free again (open)
+# Room was called taken after it was free again
 
 **Mechanism.** Blame. **Harm.** Other broken promise.
 
-**Found by** the swarm, in seed 49300740.
-
 **How it showed.** `room_taken` named a job 25 s after the other job's data had left the store, and minutes before the room was needed.
 
-**Cause.** The event is wrong, and the check is right. Ground control acts ahead of the need, on the store's last report.
+**Found by.** The swarm, in seed 49300740.
 
-**Fix.** None. The ground never knows a store's present state, so to wait for one more report only moves the race. To believe the store's last report [excused too much](the-check-missed-true-causes.md). A repair with no event would leave the job unnamed if the data stays, which the contract forbids.
+**Cause.** There were two. Ground control acted on the store's last report, however old that was. It also counted the room that a repair had booked for data in the store, though a later report showed that data to be gone.
 
-**Test.** `tests/known_issues/test_stale_room.py`.
+**Fix.** A store that seems too small is asked for a new report. The verdict follows at once on one that is under 30 s old, and `known_s` gives its time. The old report decides only once half of the time until the room is needed has passed. Booked room counts only as far as the store reports data in it, unless the plan is still bringing some.
 
-**Cost.** A job is repaired without need.
+**Test.** `tests/simulation/test_stale_room.py`.
+
+**What failed.** We first let the old report decide when one question went unanswered. A store that has just restarted is exactly the one that does not answer. An answer that took four minutes to come down was no better than none.
+The second cause showed only after that. It had also kept one case of `test_overstays.py` passing, in which the store had 40 MB to spare all along. That case now has a larger job.
+
+**Cost.** One poll for each such store every five minutes. A store that cannot be reached delays the repair by up to an hour.
+
+**What remains.** Data can still leave in the seconds between the report and the verdict.

@@ -39,5 +39,6 @@ def test_a_repairs_room_displaces_no_job_once_its_data_is_reported_gone(
     ground.state.stores.add(Telemetry(CAMERA, 0, 600, (), (), stored_mb=(("repaired", held_mb),)))
     told = []
     shards = Mock(**{"of.return_value.send": lambda word: told.append(word.key)})
-    assert spawn(Overstays(ground.state, shards, ledger, saved).review(Mock())).done
+    uplinks = Mock(**{"router.awaited.return_value.answer_due_s": 690})  # That is too late to wait for.
+    assert spawn(Overstays(ground.state, shards, ledger, saved, uplinks).review(Mock())).done
     assert told == displaced

@@ -9,24 +9,6 @@ from tests.simulation.stage import Stage, chain
 from tests.simulation.test_incidents import replace_every_host
 
 
-@known_issue_with_control("the sites remember only in memory which nodes have been heard")
-def test_an_outage_ends_as_restarted_if_a_host_is_replaced_while_all_sites_restart(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_triggered: bool
-) -> None:
-    stage = Stage(tmp_path, chain(), shape="dense")
-    stage.until("delivered")
-    replaced = stage.world.fleet.stations[-1].name
-    stage.strike("dropout", replaced, for_s=1800)
-    if is_triggered:
-        stage.strike("reboot", *stage.world.fleet.sites, for_s=60)
-    stage.run(600)
-    replace_every_host(monkeypatch)
-    stage.run(3000)
-    [state] = (incident.state for incident in stage.incidents() if incident.about == (replaced,))
-    with promised():
-        assert state == "restarted"
-
-
 @known_issue_with_control("the restart of a satellite that nobody has heard looks like a first start")
 def test_a_satellite_whose_host_is_replaced_before_it_has_been_heard_is_listed_as_restarted(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_triggered: bool

@@ -6,12 +6,8 @@ from tests.known_issues.marks import BrokenPromise, promised
 from tests.swarm.test_swarm import problems
 
 SEEDS = {
-    "in a sparse fleet, new spares come as fast as surplus ones are deleted": 4400372,
     "a satellite's fault makes a job late while there is no leader, and is not named": 100000000401750251,
     "slow disks make a job late that was booked seconds before its deadline": 100000253750097,
-    "a try that reaches a busy leader late is taken for a fault of both sites": 100000001741394,
-    "a site that has just woken logs a preview whose product has been deleted": 1000101012750005,
-    "under two partitions at once, plan_broken names jobs that neither has touched": 100000100000750025,
     "an outage that is announced 96 s ahead is logged as a missed contact": 1010000000202731000,
 }
 

@@ -8,7 +8,9 @@ from overfly.dtn.agent import Agent
 from overfly.reports.measures import measure
 from overfly.reports.report import page
 from overfly.workloads.faults import Kind
+from overfly.workloads.workload import Submission
 from tests.simulation.stage import Stage, chain
+from tests.swarm.trial import Trial
 
 
 def stations(stage: Stage) -> list[str]:
@@ -172,3 +174,41 @@ def test_a_leader_s_outage_is_one_incident_even_if_its_successor_takes_over_late
     stage.run(3000)
     (incident,) = (i for i in stage.incidents() if i.about == (leader,))
     assert incident.state == "restarted" and incident.since_s < stage.all("elected")[-1]["t"] - 60
+
+
+@pytest.mark.parametrize("is_triggered", [True, False])
+def test_an_outage_ends_as_restarted_if_a_host_is_replaced_while_all_sites_restart(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_triggered: bool
+) -> None:
+    stage = Stage(tmp_path, chain(), shape="dense")
+    stage.until("delivered")
+    replaced = stage.world.fleet.stations[-1].name
+    stage.strike("dropout", replaced, for_s=1800)
+    if is_triggered:
+        stage.strike("reboot", *stage.world.fleet.sites, for_s=60)
+    stage.run(600)
+    replace_every_host(monkeypatch)
+    stage.run(3000)
+    [state] = (incident.state for incident in stage.incidents() if incident.about == (replaced,))
+    assert state == "restarted"
+
+
+class FastStage(Stage):
+    def __init__(self, folder: Path) -> None:
+        Trial.__init__(self, folder, "five-sites", [Submission(1000, chain())], speed=480)
+
+
+@pytest.mark.parametrize("loses_leader", [True, False])
+def test_each_site_that_was_down_has_one_incident_though_the_next_leader_is_long_in_coming(
+    tmp_path: Path, loses_leader: bool
+) -> None:
+    """On a fast clock, the sites take a quarter of a mission hour from their start to an election."""
+    stage = FastStage(tmp_path)
+    stage.until("delivered")
+    first, *last = stage.world.fleet.sites[:3] if loses_leader else stage.world.fleet.sites[:1:-1]
+    stage.strike("reboot", first, for_s=6000)
+    stage.run(2400)
+    stage.strike("reboot", *last, for_s=3600)
+    stage.run(6000)
+    listed = sorted((incident.about, incident.state) for incident in stage.incidents())
+    assert listed == sorted(((site,), "restarted") for site in (first, *last))

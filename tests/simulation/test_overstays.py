@@ -60,7 +60,8 @@ def test_without_a_fault_jobs_use_the_same_room_one_after_another(tmp_path: Path
 def test_a_late_job_keeps_its_data_and_the_job_that_needs_its_room_is_named_and_moved_in_time(
     tmp_path: Path, restarts: str
 ) -> None:
-    stage, store = in_turn(tmp_path)
+    # Under a new leader one of the three jobs leaves the store, which is then too small only for a larger job.
+    stage, store = in_turn(tmp_path, size_mb=3500 if restarts == "leader" else 3200)
     far = next(task for task in stage.plan("a0").tasks if task.output.step == "far")
     stage.run(far.start_s - 1 - stage.now_s)
     stage.strike("dropout", far.node, for_s=HOUR_S)

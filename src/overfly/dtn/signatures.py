@@ -5,8 +5,8 @@ the protocol too, so no release obeys one that it cannot follow. Each satellite 
 sites derive from theirs. A receiver remembers each signature until it expires, and so accepts a control bundle only
 once. A satellite has it on its disk before it obeys, and a leader hands down what it has read
 (`sequencer/telemetry/read_telemetry.py`). Either may be incomplete, so neither accepts a bundle from before it began.
-Only word of the fleet's versions is still taken. It orders nothing, and may be the last that can reach a satellite
-before a large move.
+Two kinds are still taken. One is the telemetry that stations send again to a new leader. The other is word of the
+fleet's versions, which orders nothing, and may be the last that can reach a satellite before a large move.
 
 A sender that is not sure that a bundle has crossed sends it again, so genuine bundles do arrive twice. A replay
 looks the same, and has no more effect. Neither is logged as a rejection: both are counted in an event of their own.
@@ -146,9 +146,12 @@ class Signatory:
 class Signer(Signatory):
     """Signs control bundles, and opens those that come."""
 
-    def __init__(self, host: Host, *, on_ground: bool) -> None:
+    def __init__(
+        self, host: Host, *, on_ground: bool, is_unread: Callable[[Telemetry], bool] = lambda _: False
+    ) -> None:
+        """`is_unread` vouches for telemetry from before this reader began."""
         super().__init__(host, lambda: host.witness.sealed, on_ground=on_ground)
-        self._host = host
+        self._host, self._is_unread = host, is_unread
         disk = None if on_ground or host.signing_key is None else host.disk
         self._accepted = AcceptedBundles(disk, host.now())
         self._duplicates = 0
@@ -186,12 +189,17 @@ class Signer(Signatory):
         if is_new := signature.tag not in self._accepted:
             # Either clock may be ahead, and be put right later. So a bundle is forgotten only once it is old by both.
             self._accepted.add(signature.tag, sent_s, min(now_s, sent_s) - LIFETIME_S)
-        if not is_new or (self._accepted.may_lack(sent_s, now_s) and not isinstance(message, NewVersions)):
+        if not is_new or (self._accepted.may_lack(sent_s, now_s) and not self._may_predate(message)):
             self.count_duplicate()
             return False
         self._host.witness.hear(signature.satellite, signature.marks)
         self.sent_s = sent_s
         return True
+
+    def _may_predate(self, message: Telecommand | Telemetry) -> bool:
+        return (
+            self._is_unread(message) if isinstance(message, Telemetry) else isinstance(message, NewVersions)
+        )
 
     def count_duplicate(self) -> None:
         self._duplicates += 1

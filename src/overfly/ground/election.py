@@ -35,6 +35,7 @@ from overfly.model.errors import Unavailable
 from overfly.model.events.sites import Elected
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.ports import SiteHost, sleep
+from overfly.model.round_trip import RoundTrip
 from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, HUNG_WALL_S, LEADER_WALL_S, SILENT_WALL_S
 
 FIRST_CLAIM_WALL_S = CALL_WALL_S
@@ -71,6 +72,7 @@ class Election:
         self._host, self._fleet, self._membership = host, fleet, membership
         self._make_leader, self._send_heartbeat = make_leader, send_heartbeat
         self._leader: Leader | None = None
+        self._round_trip = RoundTrip(kept=4)
         self.recovering_term = 0
         """The term that this site has won while it is still loading its jobs from the records, and otherwise 0."""
         self.renewed_term = 0
@@ -169,8 +171,10 @@ class Election:
                 await sleep(host, 2 * BEAT_WALL_S * host.speed)
 
     async def _confirm(self, leader: Leader) -> None:
-        frozen_s = self._host.frozen_s
+        frozen_s, asked_s = self._host.frozen_s, self._host.now()
         await leader.sequencer.writer.check()
+        self._round_trip.note((self._host.now() - asked_s) / self._host.speed)
+        leader.term.round_trip_wall_s = self._round_trip.wall_s
         if (
             self._host.frozen_s == frozen_s
         ):  # An answer that has waited out a pause says nothing of the present.

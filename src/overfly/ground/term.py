@@ -26,6 +26,8 @@ class Term:
     """When they last did so after a long gap, in which the leader was paused or cut off and may have missed news."""
     hearings_s: tuple[float, ...] = ()
     """When this leader and earlier ones began to listen while a job was overdue: see `sequencer/hearings.py`."""
+    round_trip_wall_s: float = 0
+    """How long the records take to confirm the term, at best. It is long where the sites are far apart."""
     on_change: Callable[[], None] = lambda: None
     ended: Future[None] = field(default_factory=Future)
     _timers: dict[object, Callable[[], None]] = field(default_factory=dict)

@@ -10,8 +10,8 @@ _KEPT = 8
 class RoundTrip:
     """The quickest of a peer's latest answers, since load and pauses only add to the time of one."""
 
-    def __init__(self) -> None:
-        self._took_wall_s = deque[float](maxlen=_KEPT)
+    def __init__(self, kept: int = _KEPT) -> None:
+        self._took_wall_s = deque[float](maxlen=kept)
 
     def note(self, took_wall_s: float) -> None:
         self._took_wall_s.append(max(0.0, took_wall_s))

@@ -122,8 +122,9 @@ def _order(incident: _Case | Incident) -> tuple[bool, float]:
 class IncidentLog:
     """The incidents of one leader's term."""
 
-    def __init__(self, host: Host, state: FleetState) -> None:
-        self._host, self._state = host, state
+    def __init__(self, host: Host, state: FleetState, led_s: float = math.inf) -> None:
+        """No site is known to have led from `led_s` until this term."""
+        self._host, self._state, self._led_s = host, state, led_s
         self._cases: dict[_Case, None] = {}
         """Oldest first."""
         self._of: dict[str, list[_Case]] = {}
@@ -189,7 +190,8 @@ class IncidentLog:
         elif outage and (case is None or outage.until_s >= case.since_s):
             if case is None or not case.spans(*outage):
                 # Of an earlier restart, the last leader has told. But a station's may be why there is a new leader.
-                if outage.until_s < state.term.since_s - is_station * self._unexplained_s:
+                told_s = min(state.term.since_s, self._led_s) - self._unexplained_s
+                if outage.until_s < (told_s if is_station else state.term.since_s):
                     return
                 if outage.until_s <= first_boot_s:
                     return

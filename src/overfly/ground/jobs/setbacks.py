@@ -12,7 +12,7 @@ While a piece may be either late or lost, `suspects.py` decides.
 from collections.abc import Callable, Collection, Sequence
 from functools import partial
 
-from msgspec.structs import astuple
+from msgspec.structs import asdict
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.job_estimate import JobEstimate
@@ -43,6 +43,9 @@ SLIP_S = 40
 """
 SLIP_WALL_S = 0.3
 """A wait on the ground up to this long is not logged, since healthy computers and networks can take that long."""
+_DELIVERY_TRIPS = 4
+"""A product is passed on to its sites, reported and confirmed, and its delivery is written."""
+_NOT_DETAILS = "about", "jobs", "known_s"
 
 
 SetbackKind = Callable[[list[str], list[str]], Failure]
@@ -74,7 +77,7 @@ class Setbacks:
         An identical entry is logged only once per plan revision.
         """
         failure = kind(sorted(about), [self._key])
-        _, _, *details = astuple(failure)
+        details = [it for name, it in asdict(failure).items() if name not in _NOT_DETAILS]
         entry = live.plan.revision, failure.tag(), frozenset(map(str, details or about))
         self.suspects.forget(about)
         if entry not in self._logged:
@@ -189,9 +192,7 @@ class Setbacks:
             self._down_since_s = planned_s if self._was_away(planned_s) else now_s
         # A product that has come down late has lost its slots on the lines, and must still cross them to two sites.
         late_s = self._down_since_s + 2 * state.fleet.line_s(live.plan.tasks[-1].size_mb)
-        if now_s > (late_s if self._down_since_s > planned_s else planned_s) + max(
-            SLIP_S, state.wall(SLIP_WALL_S)
-        ):
+        if now_s > self._held_up_s(late_s if self._down_since_s > planned_s else planned_s):
             sites = *live.plan.sites, *sites_for_pieces(state.membership, self._key, live.plan.sites)[:2]
             holders = self._telemetry.holders
             about = state.troubled_since(frozenset(holders.stations), planned_s) | state.sites
@@ -200,9 +201,16 @@ class Setbacks:
                 about.update(holders.product_keepers(), sites)
             self.log(DeliveryHeldUp, about, live)
 
+    def _held_up_s(self, since_s: float) -> float:
+        """Return when a wait on the ground becomes a setback. Distance excuses none that may cost the deadline."""
+        state = self._state
+        near_s = since_s + max(SLIP_S, state.wall(SLIP_WALL_S))
+        far_s = near_s + _DELIVERY_TRIPS * state.wall(state.term.round_trip_wall_s)
+        return far_s if far_s < self._telemetry.due_s - SAFE_MARGIN_S else near_s
+
     def notice_wait_for_log(self, record: JobRecord, live: LiveJob) -> None:
         """Log a setback if a delivery is logged long after it was saved, since clients may have had to wait."""
         state, accepted_s = self._state, record.ended_s or 0
-        if self._state.now_s > accepted_s + max(SLIP_S, state.wall(SLIP_WALL_S)):
+        if state.now_s > self._held_up_s(accepted_s):
             about = state.troubled_since(frozenset(), accepted_s) | state.sites
             self.log(DeliveryHeldUp, about, live)

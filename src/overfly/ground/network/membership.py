@@ -81,7 +81,7 @@ class Membership:
         self._leads_s: dict[str, float] = {}
         self.ahead: set[str] = set()
         """The stations whose clocks are ahead of this one's, and that it has shut out."""
-        self._started_s = host.now()
+        self.started_s = host.now()
         self.lead: Heartbeat | None = None
         """The latest heartbeat of the latest leader."""
         self._claimant, self._claimed_s = "", -math.inf
@@ -167,7 +167,7 @@ class Membership:
             return True
         if beat.station in self._boot_s:
             return beat.boot_s > self._boot_s[beat.station] or not self.hears(beat.station)
-        unheard_s = self._host.now() - self._host.frozen_s - max(beat.boot_s, self._started_s)
+        unheard_s = self._host.now() - self._host.frozen_s - max(beat.boot_s, self.started_s)
         return unheard_s > FIRST_BEAT_WALL_S * self._host.speed
 
     def _is_one_way(self, beat: Heartbeat, now_s: float) -> bool:
@@ -188,7 +188,7 @@ class Membership:
     @property
     def has_listened(self) -> bool:
         """Whether this station has been up and awake for so long that silence means something."""
-        return not (self._is_recent(self._started_s) or self.has_just_woken)
+        return not (self._is_recent(self.started_s) or self.has_just_woken)
 
     def unheard(self) -> tuple[str, ...]:
         """Return the other control sites from which no heartbeats arrive."""
@@ -231,7 +231,7 @@ class Membership:
 
         A site that seems far behind may have shut this one out, which takes a while to show after a start or a step.
         """
-        host, set_s = self._host, max(self._started_s, self.stepped_s())
+        host, set_s = self._host, max(self.started_s, self.stepped_s())
         is_too_soon = host.now() < set_s + _SHUT_OUT_WALL_S * host.speed
         return self._is_vouched_for(tolerated_s(host) if is_too_soon else math.inf)
 

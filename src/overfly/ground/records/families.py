@@ -63,6 +63,7 @@ _PLANS = (
 _UPKEEP = (
     schema.LEARNED,
     schema.HEARINGS,
+    schema.KNOWN_NODES,
     schema.BOUND,
     schema.READ_TELEMETRY,
     schema.SEATS,

@@ -10,6 +10,7 @@
     learned      how steps, links and deliveries have been seen to perform: see `sequencer/telemetry/learning.py`.
     flight       what the batteries and cameras have done for plans that are gone: see `resources/flight.py`.
     hearings     when the latest leaders began to listen for overdue jobs' products: see `sequencer/hearings.py`.
+    known-nodes  the nodes that any leader has heard: see `sequencer/telemetry/known_nodes.py`.
     bound        how many jobs a cluster may have under way: see `sequencer/admission/bound.py`.
     read-telemetry/NODE how far leaders have read a satellite's telemetry: see `sequencer/telemetry/read_telemetry.py`.
     seats        where the shards of a term run: see `sequencer/sharding/seats.py`.
@@ -65,6 +66,7 @@ LOAN = "loan/"
 LEARNED = "learned"
 FLIGHT = "flight"
 HEARINGS = "hearings"
+KNOWN_NODES = "known-nodes"
 BOUND = "bound"
 READ_TELEMETRY = "read-telemetry/"
 SEATS = "seats"

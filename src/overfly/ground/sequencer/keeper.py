@@ -34,7 +34,7 @@ class FleetKeeper(FleetState):
         super().__init__(host, fleet, contacts, membership, Term(host.now(), on_change=self._send_term))
         if lead := membership.lead:
             self.detector = FailureDetector(fleet.policy.detection, lead.down, lead.suspicions)
-        self.known_nodes = KnownNodes(lead)
+        self.known_nodes = KnownNodes(fleet, lead)
         self._shards, self.term_number = shards, shards.term
         self.handed_over = HandedOver(host)
         self._news = StationNews()
@@ -129,5 +129,12 @@ class FleetKeeper(FleetState):
             self._shards.opened_s, self.handed_over.opened_s, self.now_s - max(self.membership.unread())
         )
         return changes.TermChanged(
-            term.since_s, term.confirmed_s, term.resumed_s, term.hearings_s, leads_s, self.now_s, passed_on_s
+            term.since_s,
+            term.confirmed_s,
+            term.resumed_s,
+            term.hearings_s,
+            leads_s,
+            self.now_s,
+            passed_on_s,
+            term.round_trip_wall_s,
         )

@@ -20,6 +20,7 @@ from overfly.ground.records.schema import (
     FLIGHT,
     HEAD,
     HEARINGS,
+    KNOWN_NODES,
     LEARNED,
     LIVE,
     NEEDS,
@@ -114,14 +115,16 @@ class Sequencer:
         self.term = state.term
         won_s = host.now()
         self.writer = writer = FencedWriter(host.records, term, lambda: won_s <= membership.stepped_s())
-        self.incidents = incidents = IncidentLog(host, state)
+        led_s = membership.lead.sent_s if membership.lead else membership.started_s
+        self.incidents = incidents = IncidentLog(host, state, led_s)
         self.learning = Learning(host, state, writer)
         self.committer = committer = Committer(
             fleet, contacts, host.planners, self.term, host.now, followed.ledger
         )
         writer.battery_records = self._flight_entry
         self.planners = planners = PlannerQueue(host, state, shards, committer)
-        signer = Signer(host, on_ground=True)
+        self._read_telemetry = ReadTelemetry(host, self.term, writer)
+        signer = Signer(host, on_ground=True, is_unread=self._read_telemetry.is_left_over)
         uplinks = Uplinks(host, signer, CommandRouter(router, state), tell, writer.has_stepped)
         self._link_canceller = LinkCanceller(host, state, writer, committer, uplinks)
         self.passes = passes = PassSchedule(host, term, tell)
@@ -142,7 +145,7 @@ class Sequencer:
             followed.usage,
             site.products,
         )
-        self._overstays = Overstays(state, shards, committer.ledger, jobs.saved)
+        self._overstays = Overstays(state, shards, committer.ledger, jobs.saved, uplinks)
         self._exchanges = exchanges = Exchanges(host, state, planners, jobs)
         throttle = Throttle(host, state)
         self._repairs = Repairs(host, state, shards, committer, planners, jobs, exchanges, throttle)
@@ -158,7 +161,6 @@ class Sequencer:
         seats = Seats(state, shards, self._inherited, writer)
         self.succession = Succession(host, state, shards, seats, jobs, submissions.open)
         self._hearings = Hearings(state, writer)
-        self._read_telemetry = ReadTelemetry(host, self.term, writer)
         version_sender = VersionSender(host, state, uplinks, tell)
         self._versions = Versions(
             host,
@@ -182,6 +184,7 @@ class Sequencer:
             self._hearings,
             passes,
             vacating,
+            self._overstays,
             version_sender,
             jobs.saved,
         )
@@ -227,12 +230,13 @@ class Sequencer:
         unlogged = await registry.unlogged(records)
         for outage in await read_outages(reads):
             self.state.publish(OutageAdded(outage))
-        learned, pause, backed_up, hearings, needs, bound, *counts = await reads.get_many(
-            [LEARNED, PAUSE, BACKED_UP, HEARINGS, NEEDS, BOUND, *COUNT_KEYS]
+        learned, pause, backed_up, hearings, known_nodes, needs, bound, *counts = await reads.get_many(
+            [LEARNED, PAUSE, BACKED_UP, HEARINGS, KNOWN_NODES, NEEDS, BOUND, *COUNT_KEYS]
         )
         self.learning.recover(learned)
         self._admin.recover(pause, backed_up)
         self._hearings.recover(hearings)
+        self.state.known_nodes.recover(known_nodes)
         self.writer.continue_trail(counts)
         await self._read_telemetry.recover(reads)
         await self._link_canceller.recover(reads)
@@ -257,6 +261,7 @@ class Sequencer:
         self.term.keep(self.watch.watch)
         self.term.keep(partial(self._vacating.watch, self._overstays.review))
         self.term.keep(self.learning.watch)
+        self.term.keep(partial(self.state.known_nodes.keep_saved, self._host, self.writer, self.term))
         self.term.keep(self.bound.watch)
         self.term.keep(self._exchanges.watch)
         self._forecasts.begin()

@@ -40,12 +40,14 @@ class TermChanged(Change[None], frozen=True):
     sent_s: float = 0.0
     passed_on_s: float = -math.inf
     """All that the stations had sent ground control by this time has been read, and passed on before this."""
+    round_trip_wall_s: float = 0
 
     def apply(self, state: FleetState) -> None:
         term = state.term
         # A shard that has replaced another has none of the telemetry from before its own start.
         term.since_s = max(term.since_s, self.since_s)
         term.confirmed_s, term.resumed_s, term.hearings_s = self.confirmed_s, self.resumed_s, self.hearings_s
+        term.round_trip_wall_s = self.round_trip_wall_s
 
 
 class SequencerChanged(Change[None], frozen=True):

@@ -84,6 +84,8 @@ class RoomTaken(Failure):
 
     store: str
     by: str
+    known_s: float | UnsetType = UNSET
+    """When the store last reported that data, unless it is the store itself that logs this."""
 
 
 class InputSetBack(Failure):

@@ -8,6 +8,8 @@ booked for it, and saved data is never deleted for room. One rule covers every s
 2. If the store would be too small within `far_ahead_s`, jobs whose data is still to come are displaced until it is not.
    Those whose commands have not left go first, and then those that need the room last.
 3. Each is named in a `room_taken` failure, and seeks a plan without that store. If it finds none, others go before it.
+4. The data may have gone since the last report. So the satellite is first asked for a new one, and the verdict follows
+   at once on that. The old report decides only if a longer wait would leave too little time for the repair.
 
 All of this follows from the plans and the reports, so it outlasts a leader and a satellite's restart.
 An ended job displaces none, since word of its end reaches a satellite no later than a repair could.
@@ -15,15 +17,17 @@ An ended job displaces none, since word of its end reaches a satellite no later 
 
 import math
 from collections.abc import Iterator, Mapping
-from functools import cache
+from functools import cache, partial
 from typing import NamedTuple
 
 from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.estimation.stores import RoomTaken
 from overfly.ground.sequencer.live_jobs import SavedJob
 from overfly.ground.sequencer.sharding.shards import Shards
+from overfly.ground.uplink import Uplinks
 from overfly.model.jobs.history import REPAIRS
-from overfly.model.jobs.plan import Reservations
+from overfly.model.jobs.plan import Plan, Reservations
+from overfly.model.messaging.messages import Poll
 from overfly.model.shares import Share, Shares
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import STORE
@@ -31,6 +35,8 @@ from overfly.resources.ledger import Ledger
 
 _MOST_TAKERS = 3
 """A crowded store has data of dozens of repaired jobs. Only so many of them are named, those that take the most."""
+_FRESH_S = 30
+"""A report that has taken longer to come down answers no question. The satellite is asked again."""
 _JOBS_IN_A_TURN = 200
 """The review waits for its share of the loop each time that it has looked at so many jobs' data in stores."""
 
@@ -44,10 +50,27 @@ class _Room(NamedTuple):
     is_sunk: bool
 
 
+class _Question(NamedTuple):
+    """A request for a new report on a store."""
+
+    asked_s: float
+    """When it was first made."""
+    due_s: float
+    """When it is made again."""
+
+
 class Overstays:
     def __init__(
-        self, state: FleetState, shards: Shards, ledger: Ledger, saved: Mapping[str, SavedJob]
+        self,
+        state: FleetState,
+        shards: Shards,
+        ledger: Ledger,
+        saved: Mapping[str, SavedJob],
+        uplinks: Uplinks,
     ) -> None:
+        self._uplinks = uplinks
+        self._questions: dict[str, _Question] = {}
+        """The open question to each store that seems too small."""
         self._state, self._shards, self._ledger, self._saved = state, shards, ledger, saved
         self._jobs: dict[str, SavedJob] = {}
         """Those that have not ended."""
@@ -64,6 +87,7 @@ class Overstays:
         self._unpacked = {key: known for key, known in self._unpacked.items() if key in self._jobs}
         self._displaced = {(key, node) for key, node in self._displaced if key in self._jobs}
         before, self._excess_mb = self._excess_mb, {}
+        too_small = set[str]()
         until_s, looked_at = state.now_s + fleet.policy.transfers.far_ahead_s, 0
         causes = cache(self._causes)
         for node, (now_mb, most_mb) in self._ledger.booked_mb(state.now_s, until_s).items():
@@ -77,12 +101,47 @@ class Overstays:
                 if (excess_mb := sum(unbooked_mb.values()) - spare_mb) > 0:
                     self._excess_mb[node] = excess_mb
                 if unbooked_mb and most_mb + sum(unbooked_mb.values()) > storage_mb:
-                    self._displace(node, unbooked_mb, until_s)
+                    too_small.add(node)
+                    self._ask_first(node, unbooked_mb, until_s)
             if (looked_at := looked_at + len(held)) > _JOBS_IN_A_TURN:
                 looked_at = 0
                 await shares.turn(Share.REVIEWS)
                 self._jobs = self._under_way()
+        self._questions = {node: it for node, it in self._questions.items() if node in too_small}
         return self._excess_mb
+
+    def heard(self, node: str, shares: Shares) -> None:
+        """Note that a satellite has reported. That may answer a question."""
+        if node in self._questions and self._state.now_s < self._state.stores.reported_s(node) + _FRESH_S:
+            del self._questions[node]
+            self._state.term.spawn(partial(self._judge_answer, node, shares))
+
+    async def _judge_answer(self, node: str, shares: Shares) -> None:
+        await shares.turn(Share.REVIEWS)
+        self._jobs = self._under_way()
+        unbooked_mb = {key: size_mb for key, size_mb in self._unbooked(node) if self._causes(key)}
+        until_s = self._state.now_s + self._state.fleet.policy.transfers.far_ahead_s
+        self._tell(self._to_displace(node, unbooked_mb, until_s))
+
+    def _ask_first(self, node: str, unbooked_mb: dict[str, float], until_s: float) -> None:
+        """Ask a store for a new report if its last one would displace jobs. Displace them if they cannot wait."""
+        if not (words := self._to_displace(node, unbooked_mb, until_s)):
+            self._questions.pop(node, None)
+            return
+        now_s, uplinks = self._state.now_s, self._uplinks
+        asked_s, due_s = self._questions.get(node, (now_s, now_s))
+        if due_s <= now_s:
+            due_s = uplinks.router.awaited(node, uplinks.send(node, Poll())).answer_due_s
+            self._questions[node] = _Question(asked_s, due_s)
+        # Half of the time until the room is needed is left for the repair.
+        last_s = (asked_s + min(word.from_s for word in words)) / 2
+        if due_s + self._state.fleet.policy.transfers.vacate_check_s > last_s:
+            self._tell(words)
+
+    def _tell(self, words: list[RoomTaken]) -> None:
+        for word in words:
+            self._displaced.add((word.key, word.store))
+            self._shards.of(word.key).send(word)
 
     def _under_way(self) -> dict[str, SavedJob]:
         return {key: job for key, job in self._saved.items() if not job.record.ended}
@@ -119,7 +178,7 @@ class Overstays:
             troubled |= live.relied_on
         return troubled.union(*(r.about for r in live.revisions if r.cause != "outage"))
 
-    def _displace(self, node: str, unbooked_mb: dict[str, float], until_s: float) -> None:
+    def _to_displace(self, node: str, unbooked_mb: dict[str, float], until_s: float) -> list[RoomTaken]:
         now_s, free_mb = (
             self._state.now_s,
             self._state.fleet.capabilities[node].storage_mb - sum(unbooked_mb.values()),
@@ -127,7 +186,8 @@ class Overstays:
         rooms = {
             key: self._needed(key, node) for key, job in self._jobs.items() if node in job.live.relied_on
         }
-        held_mb = self._state.stores.held_mb(node)
+        held_mb, known_s = self._state.stores.held_mb(node), self._state.stores.reported_s(node)
+        words: list[RoomTaken] = []
         while (
             full_s := _first_full_s([r for own in rooms.values() for r in own], free_mb, now_s)
         ) <= until_s:
@@ -139,27 +199,30 @@ class Overstays:
                 and unbooked_mb.keys() - {key}
             }
             if not needs_s:
-                return
+                break
             ranks = (
                 ((key, node) not in self._displaced, self._jobs[key].live.plan.uplink_s > now_s, need_s, key)
                 for key, need_s in needs_s.items()
             )
             *_, need_s, key = max(ranks)
-            self._displaced.add((key, node))
             rooms[key] = [_Room(0, tl.NEVER, held_mb.get(key, 0) - unbooked_mb.get(key, 0), True)]
             others = sorted(unbooked_mb.keys() - {key}, key=lambda by: (-unbooked_mb[by] - held_mb[by], by))
             takers = {by: tuple(sorted(self._causes(by))) for by in others[:_MOST_TAKERS]}
-            self._shards.of(key).send(
-                RoomTaken(key, self._jobs[key].live.plan.revision, node, need_s, takers)
-            )
+            words.append(RoomTaken(key, self._jobs[key].live.plan.revision, node, need_s, takers, known_s))
+        return words
 
     def _needed(self, key: str, node: str) -> list[_Room]:
         """As `_rooms`, without the room of data that the store has since reported to be gone.
 
-        A repair books all that the store's last report had, until past the job's deadline if it has no more use for it.
+        A repair books all that the store's last report had, and what is on its way there. Whatever the plan does not
+        still bring, has no more use for, or had there before a restart, is there only if the store reports it.
         """
-        stores, due_s, rooms = self._state.stores, self._jobs[key].record.due_s, self._rooms(key, node)
-        left = [r for r in rooms if r.is_sunk and r.start_s < stores.reported_s(node) and r.end_s > due_s]
+        stores, job, rooms = self._state.stores, self._jobs[key], self._rooms(key, node)
+        reported_s = stores.reported_s(node)
+        left = [r for r in rooms if r.is_sunk and r.start_s < reported_s]
+        if left and _brings_data(job.live.plan, node, reported_s):
+            boot_s = self._state.detector.boot_s(node)
+            left = [r for r in left if r.end_s > job.record.due_s or r.start_s < boot_s]
         held_mb, booked_mb = stores.held_mb(node).get(key, 0), sum(room.size_mb for room in left)
         share = held_mb / booked_mb if held_mb < booked_mb else 1
         smaller = {room: room._replace(size_mb=share * room.size_mb) for room in left}
@@ -184,6 +247,13 @@ class Overstays:
             )
             for row in tl.from_array(rows[rows[:, tl.RESOURCE] == resources.first[STORE, number]])
         ]
+
+
+def _brings_data(plan: Plan, node: str, after_s: float) -> bool:
+    hops = (hop for transfer in plan.transfers for hop in transfer.route)
+    return any(hop.to == node and hop.end_s > after_s for hop in hops) or any(
+        task.node == node and task.start_s <= after_s < task.end_s for task in plan.tasks
+    )
 
 
 def _first_full_s(rooms: list[_Room], free_mb: float, from_s: float) -> float:

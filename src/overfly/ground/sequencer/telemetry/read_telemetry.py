@@ -3,6 +3,9 @@
 Only a satellite's own times are compared, within one of its starts. The note goes with the leader's next batch of
 writes, so no plan is saved without the note of the telemetry that led to it. No telemetry waits for a write.
 
+The stations send a new leader all that the last one may not have taken. So for the first seconds of its term, it takes
+what is later than a satellite's notes. The last leader may have read that too, but has saved nothing that came of it.
+
 A batch writes one *page* of a ring, in place of the oldest. The page has the notes that have changed, and all those of
 its own share of the satellites. So each note is on its own page before the one that first had it is written over.
 """
@@ -19,7 +22,7 @@ from overfly.model import codec
 from overfly.model.codec import Extensible
 from overfly.model.messaging.messages import Telemetry
 from overfly.model.ports import Reads, SiteHost
-from overfly.model.timeouts import ROUND_WALL_S
+from overfly.model.timeouts import ROUND_WALL_S, STUCK_WALL_S
 
 _MOST_STARTS = 64
 """A satellite that lies about its starts cannot make its entry larger than this."""
@@ -41,6 +44,8 @@ class ReadTelemetry:
     def __init__(self, host: SiteHost, term: Term, writer: FencedWriter) -> None:
         self._host, self._term, self._writer = host, term, writer
         self._inherited: dict[str, _Latest] = {}
+        self._kept_since_s = math.inf
+        """The oldest of those notes. Of what was read before then, as before a restore, nothing is known."""
         self._shares = defaultdict[int, dict[str, _Latest]](dict)
         """All notes, by the place in the ring of their own page."""
         self._changed: dict[str, _Latest] = {}
@@ -56,9 +61,16 @@ class ReadTelemetry:
                 self._written = page.number + 1
         for satellite, latest in self._inherited.items():
             self._share_of(satellite)[satellite] = latest
+            self._kept_since_s = min([self._kept_since_s, *latest.values()])
 
     def was_read_in_an_earlier_term(self, telemetry: Telemetry) -> bool:
         return telemetry.at_s <= self._inherited.get(telemetry.node, {}).get(telemetry.boot_s, -math.inf)
+
+    def is_left_over(self, telemetry: Telemetry) -> bool:
+        """Return whether telemetry from before this term may be what the stations send again, and is not noted."""
+        noted_s = max(self._inherited.get(telemetry.node, {}).values(), default=self._kept_since_s)
+        is_early = self._host.now() < self._term.since_s + STUCK_WALL_S * self._host.speed
+        return is_early and telemetry.at_s > noted_s
 
     def note(self, telemetry: Telemetry) -> None:
         host, node, at_s = self._host, telemetry.node, telemetry.at_s

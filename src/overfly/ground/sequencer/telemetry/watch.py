@@ -13,6 +13,7 @@ from overfly.ground.sequencer.hearings import Hearings
 from overfly.ground.sequencer.keeper import FleetKeeper
 from overfly.ground.sequencer.live_jobs import SavedJob
 from overfly.ground.sequencer.sharding.shards import Shards
+from overfly.ground.sequencer.stores.overstays import Overstays
 from overfly.ground.sequencer.stores.vacating import Vacating
 from overfly.ground.sequencer.telemetry.learning import Learning
 from overfly.ground.stream import messages as said
@@ -45,6 +46,7 @@ class FleetWatch:
     _hearings: Hearings
     _passes: PassSchedule
     _vacating: Vacating
+    _overstays: Overstays
     _version_sender: VersionSender
     _jobs: Mapping[str, SavedJob]
 
@@ -83,7 +85,9 @@ class FleetWatch:
             self._uplinks.send(node, Poll(self._state.charges.of(node)))
         if charge_wh is not None and self._flight.report(node, telemetry.at_s, charge_wh):
             self._state.term.spawn(self._writer.save_battery_records)
-        return changed, self._vacating.heard(telemetry, self._jobs)
+        strays = self._vacating.heard(telemetry, self._jobs)
+        self._overstays.heard(node, self._host.shares)
+        return changed, strays
 
     def hear_station(self, telemetry: Telemetry) -> list[str]:
         """Return the station if it has restarted. Its telemetry does not show that its antennas work."""
@@ -94,11 +98,11 @@ class FleetWatch:
     def _hear(self, node: str, word: msg.Heartbeat | Telemetry, at_s: float) -> bool:
         detector, boot_s = self._state.detector, word.boot_s
         # A host that has been replaced knows of no earlier start either.
-        known, index = self._state.known_nodes, self._state.fleet.index[node]
+        known = self._state.known_nodes
         is_new = detector.heard_s(node) == -math.inf and not detector.boot_s(node)
-        if word.is_first_start and is_new and not known.had_run_before(index, boot_s):
+        if word.is_first_start and is_new and not known.had_run_before(node, boot_s):
             self._incidents.first_start(node, boot_s)
-        known.add(index)
+        known.add(node)
         if not detector.is_news(node, boot_s, at_s):
             return False
         has_restarted, heard_s = (

@@ -4,7 +4,6 @@ from pathlib import Path
 
 import pytest
 
-from tests.known_issues.marks import known_issue_with_control, promised
 from tests.simulation.test_link_shards import report_from_afar
 from tests.simulation.test_shards import owner
 from tests.simulation.test_signatures import control_bundles
@@ -14,7 +13,7 @@ from tests.swarm.apart import keep_apart
 __all__ = ["control_bundles"]
 
 
-@known_issue_with_control("a new leader takes all that was signed before its term for a duplicate")
+@pytest.mark.parametrize("is_triggered", [True, False])
 @pytest.mark.usefixtures("control_bundles")
 def test_signed_telemetry_that_comes_down_as_the_leader_is_lost_reaches_its_job(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_triggered: bool
@@ -28,5 +27,4 @@ def test_signed_telemetry_that_comes_down_as_the_leader_is_lost_reaches_its_job(
     stage.run(600)
     assert len(stage.all("elected")) == 1 + is_triggered and not stage.all("rejected")
     assert owner(stage, "a").core.jobs.controllers["a"] is controller
-    with promised():
-        assert telemetry.node in controller.telemetry.satellites
+    assert telemetry.node in controller.telemetry.satellites

@@ -6,7 +6,6 @@ import pytest
 
 from overfly.simulation import records, terrestrial
 from overfly.workloads.workload import Submission
-from tests.known_issues.marks import known_issue_with_control, promised
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_ground_processing import two_tiles
 from tests.swarm.jobs import Json
@@ -35,21 +34,19 @@ class FarApart(Stage):
         assert len(self.all("elected")) == 1 and not self.all("fault")
 
 
-@known_issue_with_control("the time that a delivery may take leaves out the round trips between the sites")
+@pytest.mark.parametrize("is_triggered", [True, False])
 def test_a_delivery_by_far_sites_on_a_fast_clock_is_not_logged_as_held_up(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_triggered: bool
 ) -> None:
     stage = FarApart(tmp_path, monkeypatch, chain(), "five-sites", 120 if is_triggered else 30, 250)
-    with promised():
-        assert not stage.all("failure", kind="delivery_held_up")
+    assert not stage.all("failure", kind="delivery_held_up")
 
 
-@known_issue_with_control("a piece loses its slot on a line if the other end takes over 250 ms to answer")
+@pytest.mark.parametrize("is_triggered", [True, False])
 def test_a_job_keeps_its_plan_on_lines_with_a_long_round_trip(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_triggered: bool
 ) -> None:
     stage = FarApart(
         tmp_path, monkeypatch, two_tiles(), "ground-slow-lines", 10, 300 if is_triggered else 200
     )
-    with promised():
-        assert not stage.all("replanned")
+    assert not stage.all("replanned")

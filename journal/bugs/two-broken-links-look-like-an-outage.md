@@ -8,7 +8,9 @@
 
 **Cause.** Two witnesses make a verdict. The satellite's own report came a second after it.
 
-**Fix.** If a verdict rests on just two open contacts that have broken, the jobs' reviews wait ten seconds. A healthy satellite reports those contacts as soon as its neighbours do, which clears it.
+**Fix.** If a verdict rests on just two open contacts that have broken, the jobs' reviews wait ten seconds. A healthy satellite reports those contacts as soon as its neighbours do, which clears it, and no outage is kept on record.
+
+**What failed.** The wait alone passed the test, and not the seed. The verdict was lifted in time, but stayed as an outage of 23 s, and that broke the plan.
 
 **Test.** `tests/ground/jobs/test_two_broken_links.py`.
 

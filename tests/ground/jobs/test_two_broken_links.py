@@ -27,3 +27,11 @@ def test_a_satellite_that_stays_silent_after_two_broken_links_is_blamed_within_s
         job.state.detector.suspect(witness, MissedContact(MERGER, 60, cut_until_s=200))
     job.on(NodeChanged(MERGER))
     assert any(line.startswith("failure") for line in job.timer_fires()) and job.clock.now_s <= 70
+
+
+@pytest.mark.parametrize(("heard_s", "was_out"), [(61, False), (100, True)])
+def test_a_satellite_that_reports_at_once_has_had_no_outage(heard_s: float, was_out: bool) -> None:
+    detector = Transcript().start().state.detector
+    for witness in (WITNESS, OTHER):
+        detector.suspect(witness, MissedContact(MERGER, 60, cut_until_s=200))
+    assert detector.hear(MERGER, 0, heard_s) and detector.was_out(MERGER, 60, 60) == was_out

@@ -10,6 +10,7 @@ Nothing in orbit sends heartbeats, so the evidence is missed contacts, and each 
   Those misses then count against the witness, and any verdict that rested on them is withdrawn.
 - An outage breaks all of a node's contacts at once. So a contact that breaks well after an earlier miss shows that the
   node was still up after that miss, which then no longer counts against it.
+- A node that is heard within seconds of two broken contacts has lost only those, and has had no outage.
 - Most outages are reboots, which end within minutes. So a node that has just gone down is expected back.
 
 A broken contact does not recover, so no command or repair is routed over it. The silent satellite's other contacts may
@@ -25,7 +26,7 @@ from typing import NamedTuple
 from overfly.ground.network.messages import Miss
 from overfly.model import codec
 from overfly.model.fleets.contact import BrokenContact
-from overfly.model.messaging.messages import MissedContact
+from overfly.model.messaging.messages import ON_TIME_S, MissedContact
 from overfly.model.policy import DetectionPolicy
 
 _OUTAGES_KEPT = 8
@@ -167,13 +168,14 @@ class FailureDetector:
         node.boot_s, node.heard_s = max(node.boot_s, boot_s), max(node.heard_s, at_s)
         # If no peer reported a missed contact, assume that the outage before a restart was brief.
         since_s = self.down.get(name, min((miss.at_s for miss in node.misses), default=boot_s) - notice_s)
+        lost_only_links = self.may_have_lost_only_links(name) and at_s < node.misses[-1].at_s + ON_TIME_S
         # A contact that was due just before a restart is reported missed just after it.
         node.up_s = max(node.up_s, at_s, boot_s + notice_s if has_restarted else at_s)
         if at_s > since_s + notice_s:
             self._inherited.discard(name)
         is_back = self._judge(name)
         ended = [Outage(min(since_s, boot_s), boot_s)] if has_restarted else []
-        if is_back and not (has_restarted and boot_s >= since_s):
+        if is_back and not lost_only_links and not (has_restarted and boot_s >= since_s):
             ended.append(Outage(since_s, at_s))
         if ended:
             node.outages = [*node.outages[-_OUTAGES_KEPT:], *ended]

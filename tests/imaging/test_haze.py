@@ -18,6 +18,7 @@ from tests.imaging.test_change import (
     PALE,
     SIDE,
     all_over,
+    box,
     fleet_with,
     marks,
     ordered,
@@ -105,3 +106,15 @@ def test_haze_over_an_old_gain_is_nothing_new(
     bare = all_over((1500, 1200, 800, 2000)), CLEAR
     fleet = hazy_fleet(tmp_path, True, on_2026_05_01=bare, on_2026_06_01=first, on_2027_01_05=second)
     assert verdicts(fleet, 0, 1) == ["marked", said]
+
+
+@pytest.mark.parametrize("pixel_m", [20, 50, 100])
+def test_the_rim_of_a_stated_cloud_is_no_change_in_an_order_that_is_finer_than_the_scene(
+    tmp_path: Path, pixel_m: float
+) -> None:
+    forest = all_over(FOREST)
+    scenes = {"on_2026_05_01": (forest, patches(1, 8, 0.1)), "on_2026_06_01": (forest, patches(2, 8, 0.1))}
+    fleet = hazy_fleet(tmp_path, False, **scenes)
+    result = ordered(fleet, box(10.1, 1.05, 10.15, 1.1), Terms(pixel_m=pixel_m), NOON_S, random.Random(0))
+    assert result.has_data.mean() > 0.4
+    assert not marks(result).any()

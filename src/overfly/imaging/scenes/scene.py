@@ -31,7 +31,7 @@ from overfly.imaging.scenes.values import DTYPES, check_alpha, check_cloud_value
 from overfly.imaging.scenes.views import views_of
 from overfly.imaging.shares import as_shares
 from overfly.imaging.stored import INFRARED_TAG
-from overfly.imaging.vegetation import CHANGE_THRESHOLD
+from overfly.imaging.vegetation import CHANGE_THRESHOLD, summed
 from overfly.imaging.windows import centres
 from overfly.model.errors import InputError, OverflyError, SceneUnreadable
 from overfly.model.fleets.fleet import CloudMask, SceneKeys
@@ -44,6 +44,10 @@ _MOST_BLENDED = CHANGE_THRESHOLD / 256 / 3
 """How far small clouds may shift a pixel's NDVI. The rest of the threshold is for their edges, which are not found."""
 _MOST_CLOUD = 3
 """A pixel is clear if stated cloud covers at most so many 255ths of it."""
+_SAME_SIZE = 1.01
+"""A scene is enlarged if one of its pixels spans more than so many of a grid's."""
+_MOST_BLUR = 256
+"""A cloud's rim is followed for at most so many pixels, which bounds the memory for a very coarse scene."""
 MEASURED, ABSENT, MIXED, UNKNOWN = "measured", "absent", "partly absent", "unknown"
 """What a scene has for near infrared. Pixels cannot tell: measured bands may be equal, and resampling blends a copy."""
 _STATED = {it: it for it in (MEASURED, ABSENT, MIXED)} | {"green": ABSENT, "partly green": MIXED}
@@ -93,6 +97,7 @@ class Scene:
                 west, south, east, north = self._degrees(file)
                 self.bounds = Bounds(west, min(south, north), east + 360 * (east < west), max(south, north))
                 self.pixels: int = file.width * file.height
+                self._pixel_deg = (self.bounds.east - west) / file.width, abs(north - south) / file.height
                 self._pixels_per_square_deg = self.pixels / (
                     (self.bounds.east - west) * abs(north - south) or 1
                 )
@@ -212,12 +217,32 @@ class Scene:
         if not isinstance(mask := self._keys.cloud, CloudMask):
             return None if mask is None else np.zeros((grid.height, grid.width), np.bool_)
         fine = self.finer(grid) or grid
-        values = np.nan_to_num(self._warped([mask.band], fine, Resampling.nearest)[0], nan=self._nodata)
+        rows, columns = self._blur(grid, fine)
+        padded = fine.window(-rows, -columns, fine.height + 2 * rows, fine.width + 2 * columns)
+        values = np.nan_to_num(self._warped([mask.band], padded, Resampling.nearest)[0], nan=self._nodata)
         is_marked = (values != 0) & (values != self._nodata) & ~np.isnan(values)
         cloud = np.isin(values, mask.values) if mask.values else is_marked
+        if rows or columns:
+            cloud = (
+                summed(cloud, (rows, columns))[rows : rows + fine.height, columns : columns + fine.width] > 0
+            )
         if fine is grid:
             return np.asarray(cloud)
         return averaged(Raster(as_pixels(as_shares(cloud)), fine, self.bounds), grid) & 255 > _MOST_CLOUD
+
+    def _blur(self, grid: Grid, fine: Grid) -> tuple[int, int]:
+        """Return over how many rows and columns of `fine` a cloud's colour spreads, if `read` enlarges the scene.
+
+        That is half of the scene's own pixel, since a pixel of `grid` then mixes the four that are nearest.
+        """
+        if not (self._spans(grid) > _SAME_SIZE).any():
+            return 0, 0
+        columns, rows = np.minimum(np.ceil(self._spans(fine) / 2), _MOST_BLUR).astype(int).tolist()
+        return rows, columns
+
+    def _spans(self, grid: Grid) -> NDArray[np.float64]:
+        """Return how many columns and rows of `grid` one of the scene's pixels spans."""
+        return np.asarray(abs(np.reshape(~affine_of(grid), (3, 3))[:2, :2]) @ self._pixel_deg)
 
     def finer(self, grid: Grid) -> Grid | None:
         """Return a grid on which the scene shows what `grid` blends, unless that blends nothing."""

@@ -3,12 +3,14 @@
 import re
 from itertools import pairwise
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 
 from overfly.audit.check import check
 from overfly.audit.verdict import Rule
 from overfly.ground.records.schema import LIVE, decode_live
+from overfly.ground.sequencer.booking.throttle import Throttle
 from overfly.model.jobs.plan import Output
 from overfly.workloads.faults import Fault
 from overfly.workloads.workload import Submission, write_workload
@@ -20,6 +22,7 @@ from tests.swarm.trial import is_cloudy
 from tests.weather.files import WORLD, write_grib
 
 HOUR_S = 3600
+SHORT_S = 2000
 CLEARS_UP = {0: 100, 2: 100, 3: 0, 12: 0}
 OVERCAST = {0: 100, 12: 100}
 THINS_FOR_A_WHILE = {0: 100, 1: 90, 2: 45, 4: 45, 5: 90, 12: 100}
@@ -324,3 +327,15 @@ def test_a_new_leader_knows_of_a_cloudy_look_that_led_to_no_plan(tmp_path: Path,
     stage.keeps_every_promise()
     assert stage.record("a").reason.startswith("too cloudy: 'cap' had 100% cloud at best, in 1 capture,")
     assert not stage.all("replanned")
+
+
+def test_a_cloudy_job_settles_in_time_while_repairs_take_turns(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Throttle, "limits_repairs", property(lambda _: True, lambda *_: None), raising=False)
+    monkeypatch.setattr(Throttle, "take_for_repair", AsyncMock(return_value=True))
+    asked = asking(chain(deadline_s=SHORT_S, if_cloudy="deliver_best"), max_cloud_percent=20)
+    stage = under(tmp_path, OVERCAST, asked)
+    planned = stage.until("booked")
+    assert planned["expected_s"] > SUBMITTED_S + SHORT_S - stage.world.fleet.policy.cloud.reserve_s
+    assert stage.until("delivered")["t"] < SUBMITTED_S + SHORT_S

@@ -274,7 +274,10 @@ class JobRunner:
         keeps_looks = controller.live.job.if_cloudy == "deliver_best" and bool(controller.telemetry.cloudy)
         self._repairs[key := controller.record.key] = asked
         may_overbook, need = controller.is_set_back or keeps_looks, controller.telemetry.need
-        return self.link.ask(said.PlanRepair(key, asked.terms.by_s, asked.is_trial, may_overbook, need))
+        is_optional = asked.cause == "improved"
+        return self.link.ask(
+            said.PlanRepair(key, asked.terms.by_s, asked.is_trial, may_overbook, need, is_optional)
+        )
 
     async def _plan_request(self, asked: said.AskRepair) -> said.Requests:
         request = self.controllers[asked.key].plan_request(self._repairs[asked.key], asked.from_s)

@@ -64,6 +64,8 @@ class PlanRepair(Request[Outcome], frozen=True):
     may_overbook: bool
     need: Need = NO_NEED
     """What the job knew of its readers when it chose `by_s`."""
+    is_optional: bool = False
+    """Whether the job's plan is sound, and it only seeks a sooner one."""
 
 
 class WithdrawRepair(Message, frozen=True):

@@ -71,8 +71,8 @@ class Repairs:
         if asked.is_trial:
             return await self._plan(asked, is_awaited)
         job, owner, outcome = self._jobs.saved[asked.key], self._shards.of(asked.key), Outcome()
-        if asked.by_s < job.live.plan.delivery_s and self._throttle.limits_repairs:
-            return outcome  # It only seeks a sooner plan.
+        if asked.is_optional and self._throttle.limits_repairs:
+            return outcome
 
         def is_wanted() -> bool:
             return owner.is_open and is_awaited()
@@ -121,7 +121,7 @@ class Repairs:
         job = self._jobs.saved[asked.key]
         by_s = asked.need.needed_by_s(job.record, job.live.unseen_s)
         slack_s = by_s - max(job.live.plan.delivery_s, self._state.now_s)
-        return math.inf if slack_s < 0 or asked.by_s < job.live.plan.delivery_s else slack_s
+        return math.inf if slack_s < 0 or asked.is_optional else slack_s
 
     async def _extend_storage(self, asked: said.ExtendStorage) -> Outcome:
         state, committer = self._state, self._committer

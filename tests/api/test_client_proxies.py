@@ -8,6 +8,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 import pytest
 
 from overfly.client import Client, InputError, NotFound
+from overfly.model.errors import NoAnswer, NotRunning
 
 
 class Recorder(BaseHTTPRequestHandler):
@@ -90,3 +91,18 @@ def test_no_proxy_exempts_a_site(server: HTTPServer, monkeypatch: pytest.MonkeyP
     monkeypatch.setenv("NO_PROXY", ".invalid")
     with Client(["https://site.invalid:9000"], "secret") as client:
         assert not client._http._mounts
+
+
+@pytest.mark.parametrize(("code", "is_stopped"), [(502, True), (503, True), (407, False), (403, False)])
+def test_a_proxy_that_reaches_no_site_is_not_taken_for_one(
+    server: HTTPServer, monkeypatch: pytest.MonkeyPatch, code: int, is_stopped: bool
+) -> None:
+    monkeypatch.setattr(Recorder, "do_CONNECT", lambda handler: handler.send_error(code), raising=False)
+    monkeypatch.setenv("HTTPS_PROXY", f"127.0.0.1:{server.server_port}")
+    with (
+        Client(["https://site.invalid"], "secret", retry_for_s=0) as client,
+        pytest.raises(NoAnswer) as raised,
+    ):
+        client.status("k")
+    assert isinstance(raised.value, NotRunning) == is_stopped
+    assert ("none can be reached" if is_stopped else "correct HTTPS_PROXY") in str(raised.value)

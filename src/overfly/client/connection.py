@@ -43,7 +43,7 @@ _LAST_TRY_S = 1
 """How long a site has to answer once the caller's own time is up."""
 _PASSING = (408, 429)
 """The codes below 500 that find no fault with a request, which is sent again. A proxy may give them."""
-_UNREACHED = (httpx.ConnectError, httpx.ConnectTimeout)
+_UNREACHED = (httpx.ConnectError, httpx.ConnectTimeout, httpx.ProxyError)
 _JOB = re.compile(rb"/v1/jobs/[^/]+$")
 _NO_LIMIT = (("since_s", -math.inf), ("until_s", math.inf))
 
@@ -299,6 +299,12 @@ def _give_up(troubles: Sequence[_Trouble]) -> NoReturn:
             "with --data, name the authority of the site's own certificate in OVERFLY_API_CA"
         )
         raise NoAnswer(f"{failed}; {advice}") from error
+    for words, error in troubles:
+        # With 502 to 504 a proxy says that it has tried the site.
+        if isinstance(error, httpx.ProxyError) and not str(error).startswith(("502", "503", "504")):
+            raise NoAnswer(
+                f"the proxy did not pass the call on ({words}); correct HTTPS_PROXY, or list the sites in NO_PROXY"
+            ) from error
     raise NotRunning(f"{failed}; none can be reached: is `overfly up` or `overfly host` running?") from error
 
 

@@ -1,6 +1,8 @@
 """The nodes of the stored examples are upgraded whole, whatever interrupts that."""
 
+import errno
 import os
+import shutil
 from contextlib import ExitStack, closing
 from itertools import count
 from pathlib import Path
@@ -231,3 +233,25 @@ def test_a_gauge_keeps_its_reading(tmp_path: Path) -> None:
     (folders.gauges / "a-000").write_bytes(codec.encode_bare(reading))
     upgrade_files(folders, "a-000")
     assert FileGauge(folders.gauges / "a-000").read() == reading
+
+
+def test_a_full_disk_gives_up_its_scratch_space_for_an_upgrade(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    unpack(9, "up", tmp_path)
+    deployment = deployment_of(data := tmp_path / "data")
+    member = next(data.rglob("member-*/member"))
+    (scratch := member / "wal" / "0.tmp").touch()
+    usage, replace_file = shutil.disk_usage(data), Path.replace
+
+    def replace_if_room(draft: Path, path: Path) -> Path:
+        if scratch.exists():
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return replace_file(draft, path)
+
+    monkeypatch.setattr(Path, "replace", replace_if_room)
+    with pytest.raises(InputError, match=r"has not been upgraded .*make room on its disk"):
+        take_over(data, deployment, deployment.fleet.names)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage._replace(free=0) if scratch.exists() else usage)
+    take_over(data, deployment, deployment.fleet.names)
+    assert int((data / "format").read_bytes()) == codec.FORMAT

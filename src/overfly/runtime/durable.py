@@ -97,9 +97,23 @@ def mend_from_spare(path: Path) -> bool:
     is_sound = digest == _digest(spared)
     if is_sound and data == spared:
         return False
-    if (right := spared if is_sound else data) is not None:
-        write_with_spare(path, right)
+    if is_sound and data is not None:
+        _overwrite(path, spared)
+    elif is_sound:
+        write_durably(path, spared)
+    elif data is not None:
+        with suppress(OSError):  # The file itself will do until there is room for its spare.
+            write_durably(path.with_name(path.name + _SPARE), _digest(data) + b"\n" + data)
     return spare is not None
+
+
+def _overwrite(path: Path, data: bytes) -> None:
+    """Write a file in place, which takes no room on a disk that filled up between the spare and the file."""
+    with path.open("r+b") as file:
+        file.write(data)
+        file.truncate()
+        file.flush()
+        os.fsync(file.fileno())
 
 
 def read_if_there(path: Path) -> bytes | None:

@@ -22,6 +22,7 @@ from overfly.runtime.migrations.records import upgrade_records
 from overfly.runtime.migrations.values import upgraded
 from overfly.runtime.node.database import DATABASE, ERRORS, UNREADABLE
 from overfly.runtime.node.disk import SqliteDisk, read_data
+from overfly.runtime.node.room import make_room_to_start
 
 FORMAT_FILE = "format"
 _CURRENT = b"%d\n" % codec.FORMAT
@@ -77,7 +78,15 @@ def take_over(data: Path, deployment: Deployment, nodes: Sequence[str]) -> None:
             "not been touched. Copy the file `token` from the operator's bundle into this host's, start the host, "
             "and delete the file again"
         )
-    mark_format(data)
+    try:
+        for name in nodes:
+            make_room_to_start(deployment.folders.node(name))
+        mark_format(data)
+    except OSError as error:
+        raise InputError(
+            f"{data}: cannot be written, so it has not been upgraded ({error.strerror}); make room on its disk, "
+            "or mend that, and start again"
+        ) from None
     for name in nodes:
         folder = deployment.folders.node(name)
         with suppress(Damaged, OSError, *ERRORS):

@@ -15,3 +15,4 @@
 **What is left.** The planner's own spans still overlap by 300 s, so it may use only the later part of a longer window. That costs minutes, and states nothing false.
 The first fix (`57af35d4`) began each span at the earliest window that had been cut off, for the planner too. It changed the plans of the simulated fleets, so that
 `test_an_output_that_is_larger_than_booked_never_overfills_a_store` kept every promise but no longer filled a store. It was taken back, since that test's load may not be changed unchecked.
+A second try had the same result. `tests/known_issues/test_long_overflights.py` shows the bug, and passes with that fix.

@@ -32,7 +32,7 @@ from overfly.ground.site import SiteCore
 from overfly.model.fleets.fleet import Fleet, Variant
 from overfly.model.jobs.job import UNDER_WAY, JobRecord
 from overfly.model.jobs.plan import Reservations
-from overfly.model.ports import PIECES
+from overfly.model.ports import PIECES, RELABELLED
 from overfly.resources.ledger import Ledger
 from overfly.resources.timelines import FLAGS, SUNK
 from overfly.satellite.core import SatelliteCore
@@ -130,7 +130,8 @@ class Invariants:
     def _watch_store(self, machine: Machine) -> None:
         store = machine.core.store
         held = [*(held for job in store.jobs for held in store.of_job(job)), *store.aside()]
-        rows = {key: pieces_in(label) for key, label in machine.disk.labels(PIECES)}
+        labels = (*machine.disk.labels(PIECES), *machine.disk.labels(RELABELLED))
+        rows = {key: pieces_in(label) for key, label in labels}  # A later label stands for its row's own.
         written = Counter((key, h.piece.output, h.piece.index, h.in_pack) for key in rows for h in rows[key])
         indexed = Counter((h.key, h.piece.output, h.piece.index, h.in_pack) for h in held)
         if indexed != written or not all(rows.values()):

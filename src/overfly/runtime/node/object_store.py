@@ -5,6 +5,7 @@
 - The fleet file alone says where objects go. The library does not see the environment's settings for AWS or proxies.
 - A server's errors may repeat the keys, so only an error's code or kind leaves this module.
 - An object is absent only if the server says `NoSuchKey`. Any other 404 may be a proxy's, or be about the bucket.
+- A read is given up for standing still, and not for being slow. Many may share one link, and each would begin again.
 """
 
 import asyncio
@@ -33,6 +34,9 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 _CODE = re.compile(r"<Code>([A-Za-z][\w.]{0,63})</Code>", re.ASCII)
 _STATUS = re.compile(r"status code: (\d{3})\b")
+_BYTES_WHILE_HUNG = 8_000_000
+"""An upload gets at least `HUNG_WALL_S` for every so many bytes, which is about 1 Mbit/s."""
+_LONGEST_WALL_S = 60 * HUNG_WALL_S
 
 
 class S3ObjectStore:
@@ -46,7 +50,8 @@ class S3ObjectStore:
         async def put(store: S3Store) -> None:
             await store.put_async(name, data, use_multipart=False)
 
-        return self._call(put, is_upload=True)
+        # A server is silent for as long as an upload takes. Sizes are rounded, since each limit takes a client.
+        return self._call(put, HUNG_WALL_S * 2 ** (len(data) // _BYTES_WHILE_HUNG).bit_length())
 
     def get(self, name: str) -> Future[bytes | None]:
         async def get(store: S3Store) -> bytes | None:
@@ -72,14 +77,16 @@ class S3ObjectStore:
 
         return self._call(delete)
 
-    def _call(self, call: Callable[[S3Store], Awaitable[T]], *, is_upload: bool = False) -> Future[T]:
+    def _call(
+        self, call: Callable[[S3Store], Awaitable[T]], silence_wall_s: float = FROZEN_WALL_S
+    ) -> Future[T]:
         result, soon = Future[T](), asyncio.get_running_loop().call_soon
 
         async def run() -> None:
             keys = "", "", ""
             try:
                 keys = _keys_in(self.settings.keys_file)
-                soon(result.resolve, await call(_client(self.settings, *keys, is_upload=is_upload)))
+                soon(result.resolve, await call(_client(self.settings, *keys, silence_wall_s)))
             except Unavailable as error:
                 soon(result.fail, error)
             except (BaseError, OSError, ValueError) as error:
@@ -129,10 +136,10 @@ def _keys_in(file: str) -> tuple[str, str, str]:
     )
 
 
-@lru_cache(maxsize=4)
+@lru_cache(maxsize=16)
 @_without_settings_in_environment()
 def _client(
-    settings: ProductStoreSettings, key_id: str, secret: str, token: str, *, is_upload: bool = False
+    settings: ProductStoreSettings, key_id: str, secret: str, token: str, silence_wall_s: float
 ) -> S3Store:
     def keys() -> "S3Credential":
         return {
@@ -142,8 +149,6 @@ def _client(
             "expires_at": None,
         }
 
-    # A server is silent for as long as an upload takes.
-    silence_wall_s = HUNG_WALL_S if is_upload else FROZEN_WALL_S
     return S3Store(
         settings.bucket,
         prefix=settings.prefix or None,
@@ -155,7 +160,7 @@ def _client(
             "allow_http": True,
             "connect_timeout": timedelta(seconds=CALL_WALL_S),
             "read_timeout": timedelta(seconds=silence_wall_s),
-            "timeout": timedelta(seconds=HUNG_WALL_S),
+            "timeout": timedelta(seconds=max(silence_wall_s, _LONGEST_WALL_S)),
         },
         retry_config={"max_retries": 2, "retry_timeout": timedelta(seconds=CALL_WALL_S)},
         credential_provider=keys,

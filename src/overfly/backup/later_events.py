@@ -1,6 +1,7 @@
 """Reads which jobs a lost fleet's event logs tell of.
 
 The logs are not synced, so they may lack the latest jobs. They only add to what the disks show.
+A line that would have a product left out has a checksum, and counts only if that is right. Release 0.4.0 logged none.
 """
 
 import gzip
@@ -16,6 +17,7 @@ from msgspec.structs import replace
 from overfly.backup.mention import Mention
 from overfly.ground.records.carrying_over import bare_record
 from overfly.model.errors import InputError
+from overfly.model.events.jobs import check_of
 from overfly.model.identity import FIRST_ERA, Era, JobId
 from overfly.model.inputs.decoding import UNDECODABLE
 from overfly.model.jobs.expiry import Horizon
@@ -41,6 +43,7 @@ class _JobEvent(Struct, frozen=True):
     owner: str = ""
     sha256: str = ""
     submitted_s: float | None = None
+    check: int | None = None
 
 
 class _Start(Struct, frozen=True):
@@ -53,6 +56,7 @@ class _Expiry(Struct, frozen=True):
     jobs_s: float
     spared: frozenset[str]
     """Release 0.4.0 did not log these. Any product may be among them, so its events show none to have expired."""
+    check: int | None = None
 
 
 class Logged(NamedTuple):
@@ -73,10 +77,11 @@ def read_logs(logs: Iterable[Path]) -> Logged:
     for log in logs:
         lines = _lines_of(log)
         for it in _events(lines, b'"expired"', _Expiry):
-            horizons.append((log, it.era, Horizon(it.products_s, it.jobs_s, it.spared)))
+            if it.check in (None, check_of(it.products_s, it.jobs_s, it.era, sorted(it.spared))):
+                horizons.append((log, it.era, Horizon(it.products_s, it.jobs_s, it.spared)))
         names.update((log, start.fleet_id) for start in _events(lines, b'"fleet_id"', _Start))
         for event in _events(lines, b'"job"', _JobEvent):
-            if event.event == "product_deleted":
+            if event.event == "product_deleted" and event.check in (None, check_of(event.job, event.era)):
                 deleted.append((log, JobId(event.job, event.era)))
             if event.event not in _IDENTIFYING and event.event not in _TRACES:
                 continue

@@ -41,7 +41,7 @@ from overfly.ground.records.schema import (
 from overfly.model.calls.audit_log import AnyEntry, count_key, pool_count_key
 from overfly.model.calls.preconditions import Precondition, require, version_of
 from overfly.model.errors import Unavailable
-from overfly.model.events.jobs import Expired, ProductDeleted, RemovalAsked
+from overfly.model.events.jobs import Expired, ProductDeleted, RemovalAsked, check_of
 from overfly.model.future import Future, spawn
 from overfly.model.identity import JobId
 from overfly.model.jobs.expiry import DELETED, Expiring, ExpiryPolicy, ExpiryStatus, Horizon
@@ -106,7 +106,8 @@ class Removals:
         read = {HEAD: head, DELETIONS: count} | dict.fromkeys(NEEDED + it.key for it in records)
         is_written = await self._commit(read, put | entries_after(count, acts, pool_count))
         for record in records if is_written else ():
-            host.log(ProductDeleted(record.key, record.era, by=batch[record.job_id][0]))
+            by, check = batch[record.job_id][0], check_of(record.key, record.era)
+            host.log(ProductDeleted(record.key, record.era, by, check))
         return is_written
 
     async def status(self) -> ExpiryStatus:
@@ -157,7 +158,8 @@ class Removals:
             host.log(RemovalAsked(before_s=after.products_s))
             moved = replace(head_of(head), horizon=after)
             if await self._commit({HEAD: head, EXPIRY: policy, NEEDS: needs}, {HEAD: encode(moved)}):
-                host.log(Expired(after.products_s, after.jobs_s, moved.era, sorted(after.spared)))
+                fields = after.products_s, after.jobs_s, moved.era, sorted(after.spared)
+                host.log(Expired(*fields, check_of(*fields)))
 
     async def _logged_until_s(self) -> float:
         """Return the end of the earliest job whose delivery may not be in the event log yet, or infinity."""

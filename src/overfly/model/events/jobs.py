@@ -1,9 +1,10 @@
 """The events of a job, from its admission to its removal."""
 
+import zlib
 from collections.abc import Mapping, Sequence
 from typing import Literal
 
-from msgspec import UNSET, UnsetType, field
+from msgspec import UNSET, UnsetType, field, json
 
 from overfly.model.events.event import Event
 from overfly.model.identity import Era
@@ -203,6 +204,8 @@ class ProductDeleted(JobEvent):
     level = "info"
     era: Era
     by: str
+    check: int
+    """The checksum of `job` and `era`. A restore leaves a product out on this line's word, unless that is wrong."""
 
 
 class Expired(Event):
@@ -213,3 +216,10 @@ class Expired(Event):
     era: Era
     spared: Sequence[str]
     """The jobs whose products outlast that, since other jobs have been reading them."""
+    check: int
+    """The checksum of the other fields, for a restore."""
+
+
+def check_of(*fields: object) -> int:
+    """Return the checksum of some fields of an event, as they stand in its line."""
+    return zlib.crc32(json.encode([float(it) if isinstance(it, int | float) else it for it in fields]))

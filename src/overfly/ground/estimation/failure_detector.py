@@ -84,6 +84,8 @@ class FailureDetector:
         self._back_s = {name: since_s + policy.expected_back_s for name, since_s in down.items()}
         """When each node that is down, and has not been given up, is expected back."""
         self._broken: frozenset[BrokenContact] = frozenset()
+        self._doubt_s = 0.0
+        """How much of the beginning of each past outage does not count."""
         self.changes = 0
         """How many missed contacts and signs of life have been weighed."""
         for name, miss in suspicions:
@@ -273,12 +275,13 @@ class FailureDetector:
         return excused
 
     def beyond_doubt(self, heard: Iterable[str]) -> "FailureDetector":
-        """Return a read-only copy with only those outages under way that the evidence proves.
+        """Return a read-only copy with only those outages that the evidence proves.
 
         Each begins when it was first noticed. A station that is `heard` has none if its witnesses may all have failed.
         """
         sure = self.excusing({name for name in heard if self.doubtful_witnesses(name)})
-        sure.down = {name: since_s + self._policy.notice_s for name, since_s in sure.down.items()}
+        sure._doubt_s = self._policy.notice_s
+        sure.down = {name: since_s + sure._doubt_s for name, since_s in sure.down.items()}
         return sure
 
     def heard_s(self, name: str) -> float:
@@ -321,7 +324,7 @@ class FailureDetector:
             return True
         node = self._nodes.get(name)
         for since_s, until_s in node.outages if node else ():  # noqa: SIM110
-            if from_s < until_s and since_s <= to_s:
+            if from_s < until_s and min(since_s + self._doubt_s, until_s) <= to_s:
                 return True
         return False
 

@@ -53,7 +53,11 @@ class PlanRequests:
         if asked.terms.caution == "slack" and estimate.is_behind and (slack_s := self.slack_s(record, live)):
             estimate = JobEstimate(self._state, basis, self._telemetry, Outlook(leaving, slack_s=slack_s))
         progress = self.progress(live, estimate)
-        progress = replace(progress, cut_short_s=progress.cut_short_s | asked.terms.took_s)
+        progress = replace(
+            progress,
+            cut_short_s=progress.cut_short_s | asked.terms.took_s,
+            leaving=frozenset(leaving).difference(self._state.detector.down),
+        )
         # Avoid nodes that are only suspected or busy, unless they hold the job's data or have its steps waiting.
         in_use = {copy.node for copy in progress.copies}
         in_use |= {task.node for task in basis.tasks if task.output.step in progress.waiting}

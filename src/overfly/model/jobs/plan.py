@@ -417,6 +417,8 @@ class Progress(Extensible, frozen=True):
     """For each slow step that a battery has cut short, the least that it takes at a processor's usual speed."""
     fleet_version: int = FIRST_VERSION
     """The latest version of the fleet that this allows for."""
+    leaving: frozenset[str] = frozenset()
+    """Those of `down_s` that are only to be kept clear of. They are up, and follow their commands."""
 
 
 class PackedProgress(Extensible, frozen=True):

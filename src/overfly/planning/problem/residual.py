@@ -182,7 +182,12 @@ class ResidualPlan:
         Pieces are queued as soon as they exist and their contact has opened.
         """
         queued_s = max(transfer.route[0].opens_s, self.tasks[transfer.output.step].end_s)
-        return self._departs(transfer) or queued_s < self._told_s(transfer.source)
+        return self._departs(transfer) or queued_s < self._stopped_s(transfer.source)
+
+    def _stopped_s(self, name: str) -> float:
+        """Return until when a node may act on the old plan. No route is booked to tell one that is to be avoided."""
+        has_command = self.plan.uplink_s <= self._problem.now_s
+        return math.inf if has_command and name in self.progress.leaving else self._told_s(name)
 
     def _told_s(self, name: str) -> float:
         problem, node = self._problem, self._fleet.index[name]
@@ -276,7 +281,7 @@ class ResidualPlan:
         unheard = (
             booked
             for booked in self.plan.booked_passes()
-            if booked.start_s - self._fleet.pointing_s < self._told_s(booked.satellite)
+            if booked.start_s - self._fleet.pointing_s < self._stopped_s(booked.satellite)
         )
         passes = dict.fromkeys((*filter(None, used), *unheard, *self.plan.unrecalled))
         return [

@@ -330,6 +330,22 @@ def test_a_satellite_that_restarts_with_an_unsent_product_names_its_job_though_n
     assert stage.keeps_every_promise().figures["late"] == 1
 
 
+@pytest.mark.parametrize("is_relay", [False, True], ids=["its maker, halfway", "a relay"])
+def test_so_does_one_that_restarts_while_the_product_passes_through_it(
+    tmp_path: Path, is_relay: bool
+) -> None:
+    stage = Stage(tmp_path, chain(deadline_s=3000, size_mb=2400))
+    maker = stage.until("computed", step="ortho")["node"]
+    relay = stage.until("stored", step="ortho", **{"from": maker})["node"]
+    assert not stage.world.fleet.is_station(relay)
+    stage.run(0 if is_relay else 2)
+    stage.strike("reboot", struck := relay if is_relay else maker, for_s=300)
+    stage.strike("reboot", *stage.world.fleet.sites[:3], for_s=9000)
+    stage.until("started", node=struck)
+    assert [it["about"] for it in naming(stage) if it["kind"] == "transfer_lost"] == [[struck]]
+    stage.keeps_every_promise()
+
+
 def test_a_satellite_that_restarts_after_its_product_has_left_names_no_job(tmp_path: Path) -> None:
     stage = Stage(tmp_path, chain())
     maker = stage.until("computed", step="ortho")["node"]

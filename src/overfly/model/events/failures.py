@@ -61,7 +61,7 @@ class CopyLost(Failure):
 
 
 class TransferLost(Failure):
-    """A satellite has restarted with a product that was still to leave, and without the command to send it."""
+    """A satellite has restarted with a product that was still to leave, and has lost its command or its slot."""
 
     level = None
 

@@ -6,9 +6,7 @@ from tests.known_issues.marks import BrokenPromise, promised
 from tests.swarm.test_swarm import problems
 
 SEEDS = {
-    "a satellite's fault makes a job late while there is no leader, and is not named": 100000000401750251,
     "slow disks make a job late that was booked seconds before its deadline": 100000253750097,
-    "an outage that is announced 96 s ahead is logged as a missed contact": 1010000000202731000,
 }
 
 

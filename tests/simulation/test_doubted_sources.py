@@ -26,7 +26,9 @@ def struck(folder: Path, shape: str, lon: float, after_s: float, for_s: float) -
 
 @pytest.mark.parametrize("for_s", [30, 400])
 @pytest.mark.parametrize(("shape", "lon"), [("ground-slow-lines", -140), ("ground-outpost", -60)])
-def test_a_source_and_its_reader_keep_their_plans(tmp_path: Path, shape: str, lon: float, for_s: float) -> None:
+def test_a_source_and_its_reader_keep_their_plans(
+    tmp_path: Path, shape: str, lon: float, for_s: float
+) -> None:
     stage = struck(tmp_path, shape, lon, 5, for_s)
     stage.keeps_every_promise()
     assert stage.all("replanned") == [] and not any(it["jobs"] for it in stage.all("failure"))

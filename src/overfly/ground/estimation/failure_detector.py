@@ -323,7 +323,7 @@ class FailureDetector:
         ):
             return True
         node = self._nodes.get(name)
-        for since_s, until_s in node.outages if node else ():  # noqa: SIM110
+        for since_s, until_s in node.outages if node else ():
             if from_s < until_s and min(since_s + self._doubt_s, until_s) <= to_s:
                 return True
         return False

@@ -120,6 +120,9 @@ class JobEstimate:
         holders = self._surviving(output).values()
         return min(sum(i in pieces for pieces in holders) for i in range(self._counts[output]))
 
+    def will_hold(self, node: str, output: Output) -> bool:
+        return len(self._surviving(output).get(node, ())) == self._counts[output]
+
     def missing_steps(self) -> set[str]:
         """Return the steps that must run again, since the product needs their outputs and no node will have those."""
         inputs = {task.output: task.inputs for task in self._plan.tasks}

@@ -90,6 +90,8 @@ class Terms(Struct, frozen=True):
     """How long slow steps have taken. All that has not begun is planned afresh, with slots for steps as slow."""
     starts_over: bool = False
     """Whether `basis` has none of the job's data, so that the plan may deliver after that data has expired."""
+    heeds_outages: bool = True
+    """Whether the plan must keep clear of announced outages."""
 
 
 class RequestPlan(Struct):

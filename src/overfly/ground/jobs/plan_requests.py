@@ -44,7 +44,10 @@ class PlanRequests:
         """
         lost = live.settled & self.missing(asked.terms.basis) if live.settled else ()
         basis = self._retakes.basis(asked.terms.basis, live, asked.terms.settle, lost)
-        leaving = self._state.outages.crossing(basis, self._state.now_s) | asked.terms.full_s
+        announced = self._state.outages.crossing(basis, self._state.now_s)
+        if not asked.terms.heeds_outages:
+            announced = {node: at_s for node, at_s in announced.items() if node in self._state.fleet.leaving}
+        leaving = announced | asked.terms.full_s
         estimate = JobEstimate(self._state, basis, self._telemetry, Outlook(leaving))
         is_broken = asked.cause == "plan_broken" and estimate.is_delayed
         self.planned_around = (
@@ -90,6 +93,7 @@ class PlanRequests:
             aim="improve" if asked.cause == "improved" or asked.terms.took_s else "deliver",
             broken=broken,
             cloudy_s=self._retakes.cloudy_s(),
+            heeds_outages=asked.terms.heeds_outages,
         )
         return self._clear_of_copies(request)
 

@@ -10,11 +10,12 @@ import math
 from collections.abc import Iterable, Iterator
 
 from overfly.ground.estimation.fleet_state import FleetState
+from overfly.ground.estimation.job_estimate import JobEstimate
 from overfly.ground.estimation.telemetry import JobTelemetry
 from overfly.ground.jobs.reviews import Reviews
 from overfly.ground.jobs.setbacks import Setbacks
 from overfly.ground.records.schema import LiveJob
-from overfly.model.jobs.plan import Task
+from overfly.model.jobs.plan import Output, Plan, Task
 from overfly.model.jobs.sources import Source
 
 
@@ -96,17 +97,30 @@ class Supplies:
     def waits_for_input(self, live: LiveJob) -> bool:
         """Return whether the object store or sites that are down hold an input up, and no new plan could mend anything.
 
-        It could if the job has captures of its own, or if one of its stations has had a fault since its last plan.
-        Sites that are down cost one new plan, with which they are named.
+        It could if the job's own captures are not on their way, or if one of its plan's stations is silent or has
+        restarted. Sites that are down cost one new plan, with which they are named.
         """
-        holders, latest = self.holders_out_of_reach(live, self._state.now_s), live.revisions[-1]
-        # This site counts as troubled beside any that it does not hear.
-        named = {*holders, self._state.site} if holders and holders.issubset(latest.about) else set()
-        return (
-            bool(named or self.held_up_by_store(live))
-            and not any(task.target for task in live.plan.tasks)
-            and not self._state.troubled_since(frozenset(live.relied_on), latest.at_s) - named
-        )
+        state, latest = self._state, live.revisions[-1]
+        holders = self.holders_out_of_reach(live, state.now_s)
+        named = holders if holders.issubset(latest.about) else set()
+        if not (named or self.held_up_by_store(live)):
+            return False
+        stations, silent = live.plan.nodes() & state.fleet.station_names, state.unreachable_stations()
+        is_broken = any(it in silent or state.detector.boot_s(it) > latest.at_s for it in stations - named)
+        return not is_broken and self._brings_own_inputs(live.plan)
+
+    def _brings_own_inputs(self, plan: Plan) -> bool:
+        """Return whether all that comes of the job's own captures is, or will be, where it meets the products."""
+        if not any(task.target for task in plan.tasks):
+            return True
+        estimate, read = JobEstimate(self._state, plan, self._telemetry), set[Output]()
+        for task in plan.tasks:
+            if task.output.step in self._telemetry.sources or not read.isdisjoint(task.inputs):
+                read.add(task.output)
+                own = () if task.output in self._telemetry.made else set(task.inputs) - read
+                if not all(estimate.will_hold(task.node, output) for output in own):
+                    return False
+        return True
 
     def _takings(self, live: LiveJob) -> Iterator[tuple[Task, Source]]:
         sources = self._telemetry.sources

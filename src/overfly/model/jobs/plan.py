@@ -528,6 +528,8 @@ class PlanRequest(Extensible, frozen=True):
     """From when and until when the plan must leave `repair_share`."""
     packed: PackedProgress | None = None
     """It stands for `progress` in the sequencer."""
+    heeds_outages: bool = True
+    """Whether the plan must keep clear of announced outages. It always does of nodes that are leaving the fleet."""
 
     @property
     def is_repair(self) -> bool:

@@ -219,7 +219,12 @@ class PlannerQueue:
                 await self._wait_for_unsaved(change, last_s)
             if host.now() <= last_s:
                 await await_client()
-            crossed = {node for new in change.plans for node in outages.crossing(new, request.now_s)}
+            crossed = {
+                node
+                for new in change.plans
+                for node in outages.crossing(new, request.now_s)
+                if request.heeds_outages or new is not plan or node in self._state.fleet.leaving
+            }
             if crossed := crossed - request.avoid:
                 if will_be_out:  # On a second clash, avoid all nodes with outages, to save tries.
                     will_be_out |= outages.during(asked_s, plan.delivery_s)

@@ -113,7 +113,10 @@ class Machine:
         self.tell = tell
         self.to_shards: dict[Seat, Callable[[bytes], None]] = {}
         """This end of each stream that a shard has opened."""
-        self._deferred = deque[Callable[[], None]]()
+        self._deferred = deque[tuple[float, Callable[[], None]]]()
+        """The work that waits, each with the time at which it was due."""
+        self._lag_known_s = 0.0
+        """The lateness of work that was due by then has been reported, or was a pause."""
         self.name = name
         self.disk = disk
         self.speed = timeline.speed
@@ -188,7 +191,7 @@ class Machine:
         if self.running and not self.is_busy:
             callback()
         elif self.alive:
-            self._deferred.append(callback)
+            self._deferred.append((self.now(), callback))
 
     def kill(self) -> None:
         self.alive = self.running = False
@@ -201,6 +204,7 @@ class Machine:
     def resume(self) -> None:
         self.running = self.alive
         self.frozen_s += self.now() - self._paused_s
+        self._lag_known_s = self.now()
         self._catch_up()
 
     def listen(self, core: StationCore) -> None:
@@ -232,8 +236,7 @@ class Machine:
     def _work(self, since_s: float) -> None:
         if self.now() >= self._busy_until_s:
             self.is_busy = False
-            if self.alive and self.now() - since_s > tolerance_s(self.core.fleet.settings):
-                self._overruns.note(since_s, self.now())
+            self._note_lag(since_s)
             if self.now() - since_s > (ROUND_WALL_S + BEAT_WALL_S) * self.speed:
                 self.frozen_s += self.now() - since_s
             return self._catch_up()
@@ -244,10 +247,18 @@ class Machine:
                     self.tell(station, beat)
         self._timeline.at(min(self._busy_until_s, self._look_s), partial(self._work, since_s))
 
+    def _note_lag(self, due_s: float) -> None:
+        if self.alive and self.now() - due_s > tolerance_s(self.core.fleet.settings):
+            self._lag_known_s = self.now()
+            self._overruns.note(due_s, self.now())
+
     @cached_property
     def _overruns(self) -> OverrunReports:
         return OverrunReports(self.core.jobs, self.core.note_overrun)
 
     def _catch_up(self) -> None:
         while self._deferred and self.running and not self.is_busy:
-            self._deferred.popleft()()
+            due_s, callback = self._deferred.popleft()
+            if due_s > self._lag_known_s:  # As on a real host, short hold-ups add up to an overrun.
+                self._note_lag(due_s)
+            callback()

@@ -73,6 +73,10 @@ class Sources:
         """Return whether a job reads another's product, or another reads its own."""
         return bool(job.product_steps) or job.key in self._held
 
+    def needs_satellites(self, job: Job) -> bool:
+        """Return whether a job has captures, or waits for a job that is under way."""
+        return any(step.op == CAPTURE for step in job.steps) or any(map(self._under_way, job.source_keys))
+
     # Admission
 
     async def resolve(self, job: Job, who: Principal) -> Job | Refusal:

@@ -77,6 +77,7 @@ class Credits:
         if grant:
             self._state(shared, grant.shared, now_wall_s, LEADER_WALL_S)
             self._state(own, grant.own, now_wall_s, ROUND_WALL_S)
+        if grant and not grant.is_presumed:
             self._patience, self._awaited = grant.patience, set(grant.awaited)
         if now_wall_s > self._tidy_wall_s:
             self._tidy_wall_s = now_wall_s + LEADER_WALL_S

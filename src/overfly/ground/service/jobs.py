@@ -48,7 +48,7 @@ from overfly.model.timeouts import BEAT_WALL_S, HUNG_WALL_S, LEADER_WALL_S, ROUN
 DATED_WALL_S = HUNG_WALL_S
 """The wait for a job that is made from dates. Its client's next try makes another, which would be planned anew."""
 _PLAIN = ThisTry()
-_NO_ROOM = Grant(Credit(0), Credit(0), math.inf)
+_NO_ROOM = Grant(Credit(0), Credit(0), math.inf, is_presumed=True)
 
 
 @dataclass(eq=False)

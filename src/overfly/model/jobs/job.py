@@ -306,6 +306,8 @@ class Grant(Extensible, frozen=True, array_like=True):
     """For how many wall seconds a routine job is turned away, for each second of its deadline, before it is refused."""
     awaited: tuple[int, ...] = ()
     """The marks of the jobs that have a place, and may need another try to hear their answers."""
+    is_presumed: bool = False
+    """Whether the leader has not answered, so that the site only takes it to have no room."""
 
 
 class Answer(Extensible, frozen=True):

@@ -129,13 +129,19 @@ class AdmissionQueue:
 
     @contextmanager
     def place(
-        self, who: Principal, since_s: float, *, is_urgent: bool = False, is_overdue: bool = False
+        self,
+        who: Principal,
+        since_s: float,
+        *,
+        is_urgent: bool = False,
+        is_overdue: bool = False,
+        needs_satellites: bool = True,
     ) -> Iterator[None]:
         """Hold a place, or raise `Busy`. A job that `is_overdue` gets one only if there is no crowd.
 
-        Nobody gets one while the satellites' hosts are too slow for the clock.
+        No job that `needs_satellites` gets one while their hosts are too slow for the clock.
         """
-        if self._state.is_too_slow:
+        if needs_satellites and self._state.is_too_slow:
             raise Busy
         ahead = (self._urgent if is_urgent else self._all).all
         is_crowded = len(ahead) >= self._room(_CREDITED, is_urgent)

@@ -79,8 +79,9 @@ class Quotes:
             if isinstance(job := await self._sources.resolve(asked.job, who), Refusal):
                 return self._plans.refusal(job)
             self._plans.room.check(job)
-            is_urgent = job.priority == "urgent"
-            with self._counted(who.owner), self._queue.place(who, received_s, is_urgent=is_urgent):
+            is_urgent, in_orbit = job.priority == "urgent", self._sources.needs_satellites(job)
+            place = self._queue.place(who, received_s, is_urgent=is_urgent, needs_satellites=in_orbit)
+            with self._counted(who.owner), place:
                 start_s = await start_in_turns(job, self._state.fleet.epoch, submitted_s, self._host)
                 async with self._queue.turn(who, is_urgent=is_urgent):
                     await self._limits.check(who, job, start_s, usage)

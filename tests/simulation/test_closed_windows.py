@@ -61,3 +61,39 @@ def test_a_camera_that_has_restarted_cannot_say_that_it_took_no_capture(
     state = Mock(fleet=stage.world.fleet, detector=Mock(suspected=()))
     refusal = Refusal(WindowOver("cap", stage.world.fleet.epoch))
     assert (missed_capture(refusal, live, state, telemetry) is None) == has_restarted
+
+
+def with_one_overflight(folder: Path) -> Stage:
+    job = chain(deadline_s=24 * 3600)
+    job["steps"][0] |= {"window": ["2027-01-04T00:00:00Z", "2027-01-04T00:08:00Z"], "satellite": "s-007"}
+    return Stage(folder, job)
+
+
+@pytest.mark.parametrize("was_taken", [True, False])
+def test_a_job_fails_long_before_its_deadline_if_its_camera_is_back_and_nobody_has_the_capture(
+    tmp_path: Path, was_taken: bool
+) -> None:
+    stage = with_one_overflight(tmp_path)
+    stage.until("booked")
+    camera = stage.plan("a").tasks[0].node
+    if was_taken:
+        stage.until("captured")
+        stage.run(30)
+    stage.strike("dropout" if was_taken else "reboot", camera, for_s=600)
+    reason = stage.until("failed")["reason"]
+    assert ("has closed, and its capture was lost" in reason) == was_taken and "has closed" in reason
+    stage.keeps_every_promise()
+
+
+def test_it_waits_for_a_silent_satellite_to_which_its_erased_camera_has_sent_the_product(
+    tmp_path: Path,
+) -> None:
+    stage = with_one_overflight(tmp_path)
+    maker = stage.until("computed", step="ortho")["node"]
+    stage.until("saved", node=maker, step="ortho")
+    holders = stage.holders("a", "ortho") - {maker}
+    assert holders and not any(map(stage.world.fleet.is_station, holders))
+    stage.strike("dropout", maker, for_s=100)
+    stage.strike("blackout", *holders, for_s=9 * 3600)
+    stage.run(9 * 3600)
+    stage.until("delivered")

@@ -55,6 +55,8 @@ class TooCloudy:
 @dataclass(frozen=True)
 class WindowMissed:
     capture: str
+    was_taken: bool
+    """Whether a satellite is known to have taken it. Word of that can be lost with the capture."""
 
 
 Failure = StepFailed | WindowMissed | Overdue | OutOfReruns | NoRepair | NoRepairInTime | TooCloudy
@@ -76,6 +78,8 @@ class Cause:
     setback: str | None
     """As in `JobRecord.setback`. It stands in if neither of the others is known."""
     was_cloudy: bool
+    cut_short: str | None = None
+    """A step that was so much slower than declared that a battery has cut it short."""
 
 
 @dataclass(frozen=True)
@@ -109,8 +113,9 @@ def _what_failed(failure: Failure) -> str:
     match failure:
         case StepFailed(error):
             return f"step {error.output.step}: {error.why}"
-        case WindowMissed(capture):
-            return f"the window of '{capture}' has closed, and it was not captured; order it again under a new key"
+        case WindowMissed(capture, was_taken):
+            fate = "its capture was lost" if was_taken else "it was not captured, or its capture was lost"
+            return f"the window of '{capture}' has closed, and {fate}; order it again under a new key"
         case Overdue(grace_s):
             return f"still not delivered {grace_s / 3600:.0f} hours after its deadline"
         case OutOfReruns(reruns):
@@ -141,6 +146,10 @@ def _what_set_it_back(cause: Cause | StoreDown) -> str:
         parts.append(
             f"the output of '{oversize.step}' was {oversize.size_mb:,.0f} MB, "
             f"where the fleet file's figures give {oversize.figure_mb:,.0f} MB"
+        )
+    if cause.cut_short:
+        parts.append(
+            f"'{cause.cut_short}' was slower than the fleet file says, and a low battery cut it short"
         )
     otherwise = "set back by cloud" if cause.was_cloudy else "the cause is unknown"
     return ", and ".join(parts) or cause.setback or otherwise

@@ -150,15 +150,16 @@ class Setbacks:
     def cause(self, blamed: Sequence[str], record: JobRecord, live: LiveJob) -> Cause:
         """Return what has set back a job that fails, now that its broken plan points to the nodes `blamed`.
 
-        An output that is too large breaks a plan at nodes that are well, and those are not named for it.
+        A large output or a slow step breaks a plan at nodes that are well, and those are not named for it.
         """
         sizes_mb, oversize = self._telemetry.oversize_mb, None
         if tasks := [task for task in live.plan.tasks if task.output.step in sizes_mb]:
             task = max(tasks, key=lambda task: sizes_mb[task.output.step] - task.size_mb)
             oversize = Oversize(task.output.step, sizes_mb[task.output.step], task.size_mb)
+        if (cut_short := min(self._telemetry.cut_short_s, default=None)) or oversize:
             troubled = self._state.troubled_since(frozenset(blamed), record.submitted_s)
             blamed = () if troubled.isdisjoint(blamed) else blamed
-        return Cause(blamed, oversize, self.latest, bool(self._telemetry.cloudy))
+        return Cause(blamed, oversize, self.latest, bool(self._telemetry.cloudy), cut_short)
 
     def notice_slip(self, estimate: JobEstimate, live: LiveJob) -> None:
         """Log a setback if the product is expected late, but by too little to be worth a repair."""

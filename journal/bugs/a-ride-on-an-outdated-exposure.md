@@ -18,9 +18,8 @@ New orbits, a narrower view and a narrower frame needed nothing, since a ride wa
 **A second fix.** Independent testing of the first (model-run) showed that a narrower frame did need something. If the repair's command came after the slot, the satellite captured a tile
 that lay outside its frame, and that was delivered. It now holds each capture to the frame that it has by then: see `test_a_ride_is_captured_only_within_the_frame_that_the_camera_has_by_then`.
 
-**Still open.** Jobs are repaired one at a time. If the only time that is left for the longer capture overlaps the old exposure, each job bars the other, and neither is repaired.
-They are captured in the old slot unless a new job takes the time after it. Releasing a lost capture while its job waits would mend that, but a later version can make the capture possible again.
+**A third fix.** The jobs of one exposure [barred each other's repairs](the-jobs-of-an-exposure-barred-each-other.md).
 
-**Tests.** `tests/simulation/test_outdated_exposures.py`, and `tests/known_issues/test_outgrown_exposures.py` for what is open.
+**Tests.** `tests/simulation/test_outdated_exposures.py`.
 
 **Cost.** No job shares an exposure that was booked with another `capture_s`. A fleet with a slew limit checks the turns of each ride.

@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from overfly.model.jobs.plan import Task
+from overfly.planning.problem.storage import HeldStorage
 from overfly.workloads.workload import Submission
 from tests.new_orbits import Shift
 from tests.simulation.stage import Stage, chain
@@ -74,7 +75,23 @@ def in_a_short_window(key: str, at_s: float) -> Submission:
     return line
 
 
-def test_a_capture_that_has_outgrown_its_slot_gives_way_to_the_next(tmp_path: Path) -> None:
+@pytest.mark.parametrize("keys", ["a", "ab"])
+def test_the_jobs_of_an_exposure_are_repaired_though_only_its_own_time_is_left(
+    tmp_path: Path, keys: str
+) -> None:
+    stage = Refitted(tmp_path, "dense", refit(capture_s=60), *(in_a_short_window(key, 200) for key in keys))
+    stage.run(2000)
+    assert len(stage.all("failure", kind="orbit_changed")) == len(keys)
+    assert {event["job"] for event in stage.all("replanned")} == set(keys)
+    stage.misses_no_capture(len(keys))
+
+
+def test_a_capture_that_has_outgrown_its_slot_gives_way_to_the_next(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Neither job of the old exposure gives it up here, so neither is repaired."""
+    extended = HeldStorage.extended
+    monkeypatch.setattr(HeldStorage, "extended", lambda storage, _: extended(storage))
     lines = (
         in_a_short_window("a", 200),
         in_a_short_window("b", 200),

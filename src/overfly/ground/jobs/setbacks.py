@@ -74,11 +74,11 @@ class Setbacks:
     def log(self, kind: SetbackKind, about: Collection[str], live: LiveJob) -> None:
         """Log that the nodes in `about` have set the job back.
 
-        An identical entry is logged only once per plan revision.
+        An identical entry is logged only once for each plan, however often its storage is extended.
         """
         failure = kind(sorted(about), [self._key])
         details = [it for name, it in asdict(failure).items() if name not in _NOT_DETAILS]
-        entry = live.plan.revision, failure.tag(), frozenset(map(str, details or about))
+        entry = live.revisions[-1].revision, failure.tag(), frozenset(map(str, details or about))
         self.suspects.forget(about)
         if entry not in self._logged:
             self._logged.add(entry)

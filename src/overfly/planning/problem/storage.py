@@ -12,7 +12,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from overfly.model.fleets.fleet import GROUND, Fleet
-from overfly.model.jobs.plan import Copy, Plan, Progress
+from overfly.model.jobs.plan import Copy, Plan, Progress, Task
 from overfly.resources import timelines as tl
 from overfly.resources.kinds import STORE, parts_of
 from overfly.resources.ledger import Ledger
@@ -29,14 +29,22 @@ class HeldStorage:
         self._now_s, self._until_s = int(now_s), math.ceil(until_s)
         self._old = ledger.unpack(progress.plan.reservations)
 
-    def extended(self) -> Plan:
+    def extended(self, lost: Iterable[Task] = ()) -> Plan:
         """Return a new revision of the job's plan that reserves storage for all its copies of data.
 
         It is for a job that cannot be repaired yet, whose intermediate outputs stay longer than planned. The revision
         sends no commands, and always fits in the ledger in place of the old one.
+
+        It gives up its share in each `lost` capture that another job holds too. Jobs are repaired one at a time, so
+        each would bar the other from that exposure's own time. The last holder keeps the camera for them all.
         """
         plan, stores = self._progress.plan, self.rows_for((*self._progress.copies, *self._progress.leftovers))
-        rows = self.with_unvacated(np.concatenate((self.timed_rows(), tl.to_array(stores))))
+        timed, position = self.timed_rows(), {task.output: i for i, task in enumerate(plan.tasks)}
+        for step in (position[task.output] for task in lost if task.target and task.start_s > self._now_s):
+            is_slot = (timed[:, tl.PURPOSE] == tl.CAPTURE) & (timed[:, tl.STEP] == step)
+            if any(len(self._ledger.exposures.holders(row)) > 1 for row in tl.from_array(timed[is_slot])):
+                timed = timed[~is_slot]
+        rows = self.with_unvacated(np.concatenate((timed, tl.to_array(stores))))
         reservations = self._ledger.pack(plan.job, rows)
         return replace(
             plan, revision=plan.revision + 1, command_routes={}, reservations=reservations, is_repaired=True

@@ -127,7 +127,7 @@ class Repairs:
         state, committer = self._state, self._committer
         plan = HeldStorage(
             state.fleet, committer.ledger, asked.progress, state.now_s, asked.until_s
-        ).extended()
+        ).extended(state.orbits.losses(asked.progress.plan).captures)
         if too_large := refusal_for_size(plan):
             return Outcome(refusal=too_large)
         owner = self._shards.of(plan.job)

@@ -11,6 +11,7 @@
 **Fix.** A simulated host also measures how long its work has waited. With that change alone, the seed passes at `263110f0`.
 
 **What failed.** The first guess was that the allowance for saving a plan is too short. The plan was saved in time, and had 151 s to spare by the deadline that ground control knew.
+The first fix also counted the backlog of a leader whose messages have a modelled cost. Two tests of overload then saw overruns in a run without faults. That backlog is mostly messages and not timers, so it is left out.
 
 **What is left.** Such a job is still late. The overrun is its cause.
 

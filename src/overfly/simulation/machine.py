@@ -259,6 +259,7 @@ class Machine:
     def _catch_up(self) -> None:
         while self._deferred and self.running and not self.is_busy:
             due_s, callback = self._deferred.popleft()
-            if due_s > self._lag_known_s:  # As on a real host, short hold-ups add up to an overrun.
+            # As on a real host, short hold-ups add up to an overrun. With `costs`, what waits is mostly messages.
+            if due_s > self._lag_known_s and self.costs is None:
                 self._note_lag(due_s)
             callback()

@@ -94,6 +94,18 @@ async def test_a_radio_calls_as_its_last_contact_ends_if_that_is_soon_enough(ben
     ]
 
 
+@on_bench((10, 100), (110, 200))
+async def test_a_handshake_in_tls_begins_a_fifth_of_a_wall_second_early(bench: Bench) -> None:
+    bench.clock.speed, called_s, credentials = 40, list[float](), bench.folder / "credentials"
+    a, b = await bench.node(A, None, credentials), await bench.node(B, None, credentials)
+    with mock.patch.object(Link, "answer", autospec=True, side_effect=Link.answer) as answer:
+        for time_s in range(120):
+            await bench.run_to(time_s)
+            called_s += [time_s] * (answer.call_count - len(called_s))
+    assert called_s == [2, 102]
+    assert a.transcript == b.transcript == [(10, "up"), (102, "down"), (110, "up")]
+
+
 @on_bench((10, 100))
 async def test_a_peer_that_is_down_on_loopback_is_called_again_only_once_it_listens(bench: Bench) -> None:
     loop = asyncio.get_running_loop()

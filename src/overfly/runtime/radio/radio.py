@@ -106,7 +106,7 @@ class Radio:
         except OSError as error:
             raise OverflyError(f"{name}: the radio cannot listen on {host}:{port}: {error}") from error
         proofs = Proofs(self._loopback_key, node_id(name)) if self._loopback_key else None
-        codec, timeouts = Codec(fleet, name), Timeouts(clock)
+        codec, timeouts = Codec(fleet, name), Timeouts(clock, uses_tls=proofs is None)
         self._context = RadioContext(
             fleet,
             name,

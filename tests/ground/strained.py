@@ -11,6 +11,7 @@ from overfly.ground.sequencer.admission.strain import StrainGauge
 from overfly.ground.sequencer.booking.throttle import Throttle
 from overfly.ground.term import Term
 from overfly.model.future import spawn
+from overfly.model.jobs.history import Revision
 from overfly.model.messaging.messages import Telemetry
 from overfly.model.policy import Policy
 from overfly.simulation.timeline import Timeline
@@ -87,10 +88,16 @@ class Cluster:
             return False
         key, start_s = next(self._keys), self.clock.now_s + begins_in_s
         plan = SimpleNamespace(uplink_s=start_s * (begins_in_s > 7200))
+        first = Revision(1, self.clock.now_s, start_s + LIFE_S, "admitted")
         record = SimpleNamespace(ended=False, start_s=start_s, expected_s=start_s + LIFE_S)
-        self.jobs[key] = SimpleNamespace(record=record, live=SimpleNamespace(plan=plan))
+        self.jobs[key] = SimpleNamespace(record=record, live=SimpleNamespace(plan=plan, revisions=[first]))
         self.bound.give_back(key)
         return True
+
+    def repair(self, count: int) -> None:
+        """Give so many jobs a new plan for a broken one."""
+        for job in list(self.jobs.values())[-count:]:
+            job.live.revisions.append(Revision(2, self.clock.now_s, job.record.expected_s, "plan_broken"))
 
     def needs_repair(self, due_s: float, *, is_urgent: bool = False) -> None:
         async def ask() -> None:

@@ -37,6 +37,36 @@ def test_a_few_slow_hosts_bring_a_bound_if_many_others_lag() -> None:
     assert len(Cluster().play(LOOK_S, slow_share=0.1, new_jobs=500, lagging=50)) <= LEAST_BURST
 
 
+@pytest.mark.parametrize(
+    ("lagging", "repairs", "is_bounded"), [(50, 60, True), (50, 20, False), (30, 160, False)]
+)
+def test_hosts_that_lag_bring_a_bound_before_any_is_slow_if_many_plans_break(
+    lagging: int, repairs: int, is_bounded: bool
+) -> None:
+    cluster = busy()
+    cluster.repair(repairs)
+    cluster.play(LOOK_S, lagging=lagging)
+    assert has_no_bound(cluster) != is_bounded
+
+
+def test_the_bound_returns_on_hosts_that_always_lag_once_few_plans_break() -> None:
+    cluster = busy()
+    for _ in range(8):
+        cluster.repair(60)
+        cluster.play(300, new_jobs=1, lagging=50)
+    assert cluster.bound.most < 140
+    cluster.play(3000, new_jobs=1, lagging=50)
+    assert cluster.bound.most > 190
+
+
+def test_a_few_broken_plans_on_an_idle_cluster_that_lags_bring_no_bound() -> None:
+    cluster = Cluster()
+    cluster.play(LOOK_S, new_jobs=5)
+    cluster.repair(5)
+    cluster.play(LOOK_S, lagging=100)
+    assert has_no_bound(cluster)
+
+
 @pytest.mark.parametrize("trouble", [{"slow_share": 1}, {"is_behind": True}])
 def test_after_a_trouble_the_hosts_get_little_more_than_they_have_borne(trouble: dict) -> None:
     cluster = busy()

@@ -200,8 +200,9 @@ class Bound:
             self._look(self._host.now() - looked_s)
 
     def _look(self, past_s: float) -> None:
-        limits, strain, now_s = self._limits, self._gauge.read(past_s), self._host.now()
         under_way = list(filter(self._is_under_way, self._jobs.values()))
+        limits, now_s = self._limits, self._host.now()
+        strain = self._gauge.read(past_s, under_way, limits.borne)
         self._under_way, admitted, self._admitted = len(under_way), self._admitted, 0
         is_strained, before = strain.on_satellites or strain.on_ground, limits.kind
         if is_strained or self._throttle.repairs:
@@ -272,7 +273,7 @@ class Bound:
             return
         is_all_used = now_s <= self._short_s + BURST_S
         if not is_failing:
-            is_returning = limits.floor < limits.sound_floor and strain.pressure < STRAINED
+            is_returning = limits.floor < limits.sound_floor and not strain.on_ground
             limits.floor *= factor ** (RETURN if is_returning else CREEP * is_all_used)
         elif self._under_way <= limits.most + self._throttle.burst:
             limits.floor = max(least, limits.floor / factor)

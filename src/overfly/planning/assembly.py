@@ -114,7 +114,7 @@ def _tasks(draft: Draft, revision: int, residual: ResidualPlan | None) -> dict[s
         output, issued_s = Output(graph.job.key, step.id, revision, era), problem.uplink_s
         if residual and old and step.id in residual.resumable and (old.node, old.inputs) == (node, inputs):
             output, issued_s = old.output, old.issued_s
-        window_end_s = float(placed.window_end_s + problem.fleet.settings.access_guard_s)
+        window_end_s = float(placed.window_end_s + problem.guards.access_s)
         camera = problem.fleet.capabilities[node].camera if step.op == CAPTURE else None
         takes_s = camera.capture_s if camera else graph.duration_s[step.id] / problem.speedup(placed.node)
         tasks[step.id] = Task(

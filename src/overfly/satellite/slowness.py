@@ -4,6 +4,8 @@ Such a satellite misses what its plans have booked, so it gets no new work (`gro
 an overrun now and then. So it counts as slow only if it has lately lost much of its time, beyond its longest overrun.
 It ceases to be slow after a few minutes without that. In a cluster those minutes also suffice to begin, since its clock
 cannot slow, and only ground control can give it less to do.
+
+A cluster's satellite also tells of a lag that is far short of that, so that plans leave time for it.
 """
 
 import math
@@ -17,6 +19,8 @@ from overfly.satellite.outbox import UNHURRIED_S
 _REPORTS_PER_SPAN = 4
 _MANY_OVERRUNS = 4
 """A host that has had so many within `slow_span_s` is near its limit."""
+_OPENINGS, _OUTLIERS = 12, 2
+"""The lag is taken from so many contacts, less the few that were slowest. Their peers may have been down."""
 
 
 class Slowness:
@@ -24,6 +28,8 @@ class Slowness:
         self._host, self._policy, self._report = host, policy, report
         self._overruns = deque[tuple[float, float]]()
         """When each recent overrun ended, and its lag."""
+        self._openings_s = deque[float](maxlen=_OPENINGS)
+        """How late each of the latest contacts came up."""
         self._reports_until_s = -math.inf
         self._is_reporting = False
 
@@ -48,6 +54,16 @@ class Slowness:
         if self.is_slow:
             return UNHURRIED_S
         return UNHURRIED_S / 2 if self._host.is_in_cluster and len(self._overruns) >= _MANY_OVERRUNS else 0
+
+    @property
+    def lag_s(self) -> float | None:
+        """How late the host has lately been, in a cluster. It lags most as contacts begin, since many do at once."""
+        if not self._host.is_in_cluster or len(self._openings_s) <= 2 * _OUTLIERS:
+            return None
+        return round(max(0, sorted(self._openings_s)[-1 - _OUTLIERS]), 1)
+
+    def note_opening(self, start_s: float) -> None:
+        self._openings_s.append(self._host.now() - start_s)
 
     def note_overrun(self, lag_s: float) -> None:
         self._overruns.append((self._host.now(), lag_s))

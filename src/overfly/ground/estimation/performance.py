@@ -7,6 +7,7 @@ learns as fast as they come. Until an op or a kind of link has a few of its own,
 import math
 from collections.abc import Iterable
 
+from msgspec import field
 from msgspec.structs import replace
 
 from overfly.model.codec import Extensible
@@ -56,6 +57,8 @@ class PerformanceEstimator(Extensible):
     plug_in_size: dict[str, Moments] = {}
     """These two are for operators. A plug-in holds no processor past its slot and no room past its declared size, so
     plans have no use for them."""
+    lag: Moments = field(default_factory=lambda: Moments(mean=0))
+    """In seconds, by the word of a cluster's satellites."""
 
     def add(self, steps: Iterable[StepMeasurement], links: Iterable[LinkMeasurement], memory: int) -> None:
         for step in steps:
@@ -74,6 +77,7 @@ class PerformanceEstimator(Extensible):
             {op: _factor(self.step_time, op) for op in fleet.ops},
             {op: _factor(self.output_size, op) for op in fleet.ops},
             {kind: _factor(self.link_rate, kind) for kind in _LINK_KINDS},
+            round(self.lag.mean),
         )
 
     def observed(self, op: str) -> tuple[Factor, Factor]:

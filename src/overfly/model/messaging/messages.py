@@ -405,6 +405,8 @@ class Telemetry(Message, frozen=True, tag=0):
     """The peer and the start of each contact that is not over, and of which the satellite has heard too late."""
     is_slow: bool = False
     """Whether its host is too slow for the clock: see `satellite/slowness.py`."""
+    lag_s: float | None = None
+    """In a cluster, how late its contacts have lately come up: see `satellite/slowness.py`."""
 
 
 COMPRESS_FROM_BYTES = 8000

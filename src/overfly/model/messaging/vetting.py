@@ -165,7 +165,7 @@ def check_telemetry(fleet: Fleet, telemetry: Telemetry, now_s: float) -> None:
     check_unbacked(telemetry.unbacked)
     require(abs(telemetry.charge_wh or 0) <= MAX_SIZE_MB, "a charge is out of range")
     require(all(step.op in fleet.ops for step in telemetry.steps), "it has measured an unknown operation")
-    _check_amounts(*(link.rate for link in telemetry.links))
+    _check_amounts(telemetry.lag_s or 0, *(link.rate for link in telemetry.links))
     _check_amounts(*(factor for step in telemetry.steps for factor in (step.time, step.size)))
 
 

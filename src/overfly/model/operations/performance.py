@@ -74,6 +74,8 @@ class Performance(Extensible, frozen=True, dict=True):
     """By op: an output's size, over its declared size for those inputs."""
     link_rate: dict[LinkKind, Factor] = {}
     """By kind of link: the rate that a contact carries, over its rate in the contact plan."""
+    lag_s: float = 0
+    """How late a cluster's satellites have lately been: see `planning/problem/guards.py`."""
 
     def without_margins(self) -> "Performance":
         """Return the mean times and rates with no spread, and sizes as near the declared ones as they ever come."""
@@ -85,6 +87,10 @@ class Performance(Extensible, frozen=True, dict=True):
             },
             link_rate={kind: Factor(rate.mean) for kind, rate in self.link_rate.items()},
         )
+
+    @property
+    def has_margins(self) -> bool:
+        return bool(self.spread or self.lag_s)
 
     @cached_property
     def spread(self) -> float:

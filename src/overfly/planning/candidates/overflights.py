@@ -131,7 +131,7 @@ class Scene(OverflightSearch):
         self.pipelines = pipelines
         captures, guard_s = (
             [pipeline.capture for pipeline in pipelines],
-            problem.fleet.settings.access_guard_s,
+            problem.guards.access_s,
         )
         cloudy_s = max(problem.request.cloudy_s.get(capture.id, -math.inf) for capture in captures)
         start_s = problem.request.start_s if spans_s is None else spans_s[0, 0]

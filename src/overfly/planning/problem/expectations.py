@@ -20,6 +20,7 @@ from overfly.model.fleets.fleet import Fleet
 from overfly.model.jobs.job import Job
 from overfly.model.jobs.job_format import output_sizes_mb
 from overfly.model.operations.performance import AS_DECLARED, LinkKind, Performance
+from overfly.planning.problem.guards import guards_for
 
 _LEAST_RATE_SHARE = 0.5
 """However widely a link's rate varies, it is booked at this share of its mean or more."""
@@ -35,7 +36,7 @@ class Expectations:
     ) -> None:
         """`oversize_mb` has the real sizes of the outputs that are known to be larger than declared."""
         self._job, self._fleet, self._performance = job, fleet, performance
-        self._policy = fleet.policy.margins
+        self._policy, self.guards = fleet.policy.margins, guards_for(fleet, performance.lag_s)
         self.sizes_mb = output_sizes_mb(
             job,
             fleet,

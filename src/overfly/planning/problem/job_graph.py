@@ -111,7 +111,7 @@ class JobGraph:
         self._guard_s: dict[str, float] = {}
         for chain in (self.merge, *(pipeline.step_ids for pipeline in self.pipelines.values())):
             for i, name in enumerate(chain):
-                self._guard_s[name] = fleet.settings.step_guard_s * (1 if i < _SHORT_CHAIN else 2)
+                self._guard_s[name] = expected.guards.step_s * (1 if i < _SHORT_CHAIN else 2)
                 self.slot_s[name] = self.slot_at(name, 1)
         self._may_merge_on_ground = any(station.processors for station in fleet.stations)
 

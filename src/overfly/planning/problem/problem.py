@@ -73,7 +73,8 @@ class Problem:
         """Whether the job weighs time against costs as an urgent one does."""
         self.has_priority = request.job.priority == "urgent" or self.is_repair
         """Whether the job may use the capacity that is held back from routine jobs. Urgent jobs and repairs may."""
-        self.hop_guard_s = math.ceil(fleet.settings.hop_guard_s)
+        self.guards = guards = graph.expectations.guards
+        self.hop_guard_s = math.ceil(guards.hop_s)
         self.usable = np.ones(len(fleet.names), np.bool_)
         self.usable[[fleet.index[name] for name in request.avoid if name in fleet.index]] = False
         kept_share = max(
@@ -87,9 +88,7 @@ class Problem:
         )
         notice_s = self.policy.moves.notice_s if request.aim == "make_way" else 0
         arrival_s = np.where(self.usable, arrival_s, np.inf) + notice_s
-        self.commanded_s = np.minimum(np.ceil(arrival_s + fleet.settings.command_guard_s), NEVER - 1).astype(
-            np.int64
-        )
+        self.commanded_s = np.minimum(np.ceil(arrival_s + guards.command_s), NEVER - 1).astype(np.int64)
         """For each node, the earliest time at which it can act on a command from this plan."""
         due_s = max(request.start_s + request.job.deadline_s, request.due_s - self.policy.repair.grace_s)
         self.hold_until_s = math.ceil(due_s + EXPIRY_S)

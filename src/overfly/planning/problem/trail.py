@@ -60,5 +60,5 @@ class Trail:
         queued_s = max(transfer.route[0].opens_s, maker.end_s)
         if transfer.issued_s > queued_s - _FRESH_S:
             queued_s = transfer.route[0].start_s
-        soonest_s = problem.commanded_s[source] - 2 * problem.fleet.settings.command_guard_s
+        soonest_s = problem.commanded_s[source] - 2 * problem.guards.command_s
         return bool(queued_s < problem.now_s or (problem.usable[source] and queued_s < soonest_s))

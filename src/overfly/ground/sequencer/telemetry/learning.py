@@ -59,9 +59,13 @@ class Learning:
         self._publish()
 
     def heard(self, telemetry: Telemetry) -> None:
+        if telemetry.lag_s is not None:  # The mean rests on about one message of each satellite.
+            fleet = self._state.fleet
+            self._estimator.lag.add(min(telemetry.lag_s, fleet.policy.lag.most_s), len(fleet.satellites))
         if telemetry.steps or telemetry.links:
             self._measured_s = self._host.now()
             self._estimator.add(telemetry.steps, telemetry.links, self._policy.memory)
+        if telemetry.steps or telemetry.links or telemetry.lag_s is not None:
             if self._host.now() >= (due_s := self._published_s + _PUBLISH_GAP_S):
                 self._publish()
             elif not self._has_news:

@@ -52,10 +52,11 @@ def log_overrun(
     work: Work = "timer",
     step: str | UnsetType = UNSET,
     in_shard: bool | UnsetType = UNSET,
+    until_s: float | UnsetType = UNSET,
 ) -> None:
     """Log a lag that has been measured at `node`. Without one there is no overrun, whatever else has gone wrong."""
     if (lag_s := round(lag_s, 3)) > 0:
-        log(Overrun([node], jobs, lag_s, work, step, in_shard))
+        log(Overrun([node], jobs, lag_s, work, step, in_shard, until_s))
 
 
 class Overdue:

@@ -181,6 +181,8 @@ class Overrun(Failure):
     step: str | UnsetType = UNSET
     in_shard: bool | UnsetType = UNSET
     """In a simulation, whether it was one of the site's shards that lagged."""
+    until_s: float | UnsetType = UNSET
+    """When a shard's lag ended, since its site may log it much later. Any other lag ends at the event's own time."""
 
 
 class StepSuspended(Failure):

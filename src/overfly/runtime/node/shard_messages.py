@@ -19,6 +19,7 @@ class Lagged(Message, frozen=True):
 class Overran(Message, frozen=True):
     lag_s: float
     jobs: list[str]
+    until_s: float = 0.0
 
 
 class Ping(Message, frozen=True):

@@ -129,7 +129,7 @@ class ShardProcessHost:
                 self.clock,
                 fleet.settings,
                 core.jobs.controllers.keys,
-                lambda lag_s, jobs: site.send(Overran(lag_s, jobs)),
+                lambda lag_s, jobs: site.send(Overran(lag_s, jobs, self.clock.now())),
                 lambda rounds: site.send(Lagged(rounds)),
                 on_ground=True,
                 has_slots=self.name in fleet.working_stations,

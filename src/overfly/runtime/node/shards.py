@@ -114,7 +114,9 @@ class ForkedShard:
             case Crashed():
                 self._host.log(Crash([self._host.name], [], message.error))
             case Overran():
-                log_overrun(self._host.log, self._host.name, message.lag_s, message.jobs)
+                log_overrun(
+                    self._host.log, self._host.name, message.lag_s, message.jobs, until_s=message.until_s
+                )
 
     async def _give_up_if_stopped(self, pid: int) -> None:
         await until_frozen(pid)

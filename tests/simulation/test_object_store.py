@@ -6,10 +6,11 @@ import pytest
 
 from overfly.ground.products.sweep import SWEEP_S
 from overfly.ground.products.tenancy import LOOK_WALL_S, RENEW_WALL_S, SETTLE_WALL_S
+from overfly.model.calls.principal import FIRST_OPERATOR
 from overfly.model.errors import Unavailable
 from overfly.model.future import Future
 from overfly.model.ports import PRODUCTS
-from overfly.model.timeouts import HUNG_WALL_S
+from overfly.model.timeouts import CALL_WALL_S, HUNG_WALL_S
 from overfly.simulation.object_store import SimulatedObjectStore
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_accepted_loss import lose_the_records
@@ -239,3 +240,30 @@ def test_an_object_without_an_owner_that_two_fleets_have_stored_outlasts_ones_de
     remove(other, "deleted")
     wait_for_the_bin(other)
     assert answers(one) == {product}
+
+
+def test_descriptions_that_nobody_waits_for_do_not_flood_the_store(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("overfly.ground.products.descriptions._KEPT", 0)
+    until_moved(stage := staged(tmp_path))
+    plain, reads = SimulatedObjectStore.get, list[Future[bytes | None]]()
+
+    def get(store: SimulatedObjectStore, name: str) -> Future[bytes | None]:
+        if name not in stage.world.bucket.objects:
+            return plain(store, name)
+        reads.append(Future())
+        return reads[-1]
+
+    monkeypatch.setattr(SimulatedObjectStore, "get", get)
+    service = core(stage).service
+    asked = [service.describe("a", FIRST_OPERATOR) for _ in range(20)]
+    stage.run(2 * CALL_WALL_S * stage.world.timeline.speed)
+    assert len(reads) == 2
+    assert [answer.result().code for answer in asked if answer.done] == [503] * 18
+    [data] = stage.world.bucket.objects.values()
+    monkeypatch.undo()
+    for read in reads:
+        read.resolve(data)
+    stage.run(CALL_WALL_S * stage.world.timeline.speed)
+    assert sum(answer.result().code == 200 for answer in asked) == 2

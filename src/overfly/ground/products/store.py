@@ -30,11 +30,14 @@ from overfly.model.fleets.fleet import Fleet
 from overfly.model.future import Future, spawn
 from overfly.model.jobs.job import Answer, Delivery
 from overfly.model.messaging.real_sizes import output_bytes
-from overfly.model.ports import Host, next_turn
-from overfly.model.timeouts import CALL_WALL_S, HUNG_WALL_S
+from overfly.model.ports import Host, next_turn, sleep
+from overfly.model.timeouts import CALL_WALL_S, HUNG_WALL_S, POLL_WALL_S
 
 MAX_NAMED = 64
 """A heartbeat names no more products than this as those that its site cannot keep."""
+DESCRIBED_AT_ONCE = 2
+"""So many products are read from an object store at once to be described. A read outlasts a caller who leaves."""
+BUSY = Answer(503, reason="this site is busy reading from the object store; ask again")
 NO_ROOM = Answer(507)
 
 
@@ -62,6 +65,7 @@ class ProductStore:
         self.shelf = Shelf(host, store, self.loose, self._doubted)
         self.fetcher = Fetcher(host, fleet, membership, calls)
         self._descriptions = Descriptions(self.read)
+        self._describing = 0
         self.census = Census(host.name, fleet.sites, membership, calls)
         self.is_removed: Callable[[str, Delivery], bool] = lambda _key, _delivery: False
         """A control site tells through this whether it knows a product to be removed. It then takes no copy of it."""
@@ -127,7 +131,17 @@ class ProductStore:
             return here
         if elsewhere := await self.fetcher.description(key, delivery):
             return elsewhere
-        head = await _head_from(self._read_upload, key, delivery)
+        host = self._host
+        give_up_s = host.now() + CALL_WALL_S * host.speed
+        while self._describing >= DESCRIBED_AT_ONCE:
+            if host.now() >= give_up_s:
+                return BUSY
+            await sleep(host, POLL_WALL_S * host.speed)
+        self._describing += 1
+        try:
+            head = await _head_from(self._read_upload, key, delivery)
+        finally:
+            self._describing -= 1
         return None if head is None else self._descriptions.answer_from(head, delivery)
 
     async def _read_upload(self, key: str, delivery: Delivery, part: int) -> bytes | None:

@@ -11,6 +11,7 @@ The stranger then has every byte that the holder has. So no rule about what a re
 | End a token with the run in which it was first sent bare | Every script would lose its token at each restart, and a first use would still leak. |
 | Serve plain HTTP only to the fleet's own user, as the kernel names the peer | It shuts out the analysts who have accounts of their own, whose commands are safe today, and any proxy. The stranger could still use the token at a later start with `--tls`. |
 | Tie each token to the user who first sends it | It fails behind a proxy, and the stranger may be the first. |
+| Have the console seal the token into a session before it sends anything | The stranger answers the open tab with 401, the tab reloads, and the page that asks for the token is then the stranger's. So is any page that is opened anew. |
 | Serve TLS by default | This is the one fix. It ends every `http://` URL that users have, and gives each newcomer a browser's warning. |
 
 **State.** It is open, and `tests/known_issues/test_tokens_in_the_clear.py` shows it.

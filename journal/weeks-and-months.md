@@ -73,3 +73,18 @@ The check was today's, on both lives joined by `month/lives.py`. We had expected
 Descriptors, threads and the satellites are flat. **A site, its API process and a shard each still gain 0.5 to 0.7 MB a day,** where a site gained 2 to 4 before it let go of deleted tables.
 The sites' disks gain 1.2 MB a day in all, of which the kept keys would explain about half. None of that was traced, and neither was etcd's step on the last day, which may be one more log file.
 The orders overlapped, but were too few to share tiles, so the month had no pooled order.
+
+### Where that goes
+
+A simulated small fleet played twelve days, each with 24 jobs, 12 reboots and two updates of the orbits. We added up the objects that the leader's site and its shard hold.
+
+| in kB, on day | 4 | 8 | 12 | bound |
+|---|--:|--:|--:|---|
+| everything | 12,283 | 14,388 | 15,802 | |
+| the caches of type `LruCache`, such as those of contact tables | 3,496 | 5,365 | 6,537 | a count for each, up to 192 |
+| the evidence of incidents | 82 | 168 | 253 | 1,000 incidents |
+| warrants | 57 | 112 | 164 | 1,024 |
+| two copies of the fleet's versions | 12 | 24 | 34 | not looked at |
+
+So most of the gain in memory is in caches that have a bound, and that had not reached it. The run was too short to show them level off, and says nothing of an API process or of the allocator.
+A site's disk gained 3.2 kB for each job, which is 1.5 kB in the archive's segments and 1.7 kB in its three indexes. Those indexes may be the half that the kept keys did not explain.

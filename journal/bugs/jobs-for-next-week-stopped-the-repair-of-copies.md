@@ -19,3 +19,6 @@ The first version made the promise only to the two roomiest sites. When one of t
 **Why the later job still fails.** Where the disks cannot hold both the copies and that job's product, there are three ways, and each breaks a promise.
 To keep the job's room leaves a delivered product on one disk for days, which was this bug. To give the room back later deletes one of a product's two copies, which no node may do.
 To let the job fail loses nothing: new jobs are refused for hours before, which names the disks, and `overfly reclaim` can read its product from the stations. So that stays, and `tests/known_issues/test_later_jobs_room.py` shows it.
+
+That test's disks have room for two more copies, and the two products need three. So no placement keeps both promises. The job is not left in the dark: it is moved off the lost site, a `delivery_held_up` names it and that site hours before its deadline, and its reason says where to reclaim the product.
+`test_a_later_job_whose_room_has_gone_to_a_copy_is_moved_and_named` holds that.

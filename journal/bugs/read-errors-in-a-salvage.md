@@ -18,3 +18,12 @@ memory would be certain, but a site's database need not fit there.
 **Cost.** A database that really has a bad page is scanned eleven times, where it was twice. A node stays down for as long as its device keeps failing reads at random.
 The fault check measured that: with one read in 200 failing at all five sites, and all five killed, none could start for the 70 s that the errors lasted. They were ready
 21 s after, and nothing was lost. Such a start ended with a traceback, and now ends with one plain line: `test_a_node_that_cannot_open_its_disk_says_so_plainly`.
+
+**Two tries to start all the same.** Both used a library that fails one `pread` in 200, and a database of 10 MB.
+
+| try | result |
+|---|---|
+| Repeat the salvage's own reads up to four times | The disk opened in neither of two starts. SQLite's check of the new database met an error. |
+| Also repeat SQLite's reads, through its hook `xSetSystemCall` and a Python callback | It opened in both, with every row and no salvage. Reads took about twice as long, and both processes ended with a segmentation fault. |
+
+SQLite offers that hook only for its own tests, and a callback that fails gives it a page of zeros. The bug loses nothing, and so neither was kept. A fix needs a small library in C beneath SQLite. `tests/known_issues/test_read_errors.py` shows the bug.

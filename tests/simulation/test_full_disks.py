@@ -341,6 +341,17 @@ def test_repairs_leave_the_room_that_an_admitted_job_needs(
     assert is_ready(stage, stand_in) != is_triggered
 
 
+def test_a_later_job_whose_room_has_gone_to_a_copy_is_moved_and_named(
+    tmp_path: Path, disks: Disks, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stage, (lost, holder, stand_in, *_) = with_room_for_one_more_product(tmp_path, disks, monkeypatch, 30_000)
+    stage.strike("dropout", lost)
+    stage.run(stage.record("b").due_s - stage.now_s)
+    assert set(holders(stage)) - {lost} == {holder, stand_in}
+    assert lost not in stage.all("booked", job="b")[-1]["nodes"]
+    assert any(lost in failure["about"] for failure in stage.all("failure", jobs=["b"]))
+
+
 def test_a_copy_that_was_held_back_gets_the_room_before_any_new_job(
     tmp_path: Path, disks: Disks, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -89,8 +89,9 @@ class JobService:
 
         If there is no leader, answer only if the job's key is already in use, and otherwise with 503.
         """
-        received_s, speed = self._host.now(), self._host.speed
-        self._note_turned_away({mark: it * speed for mark, it in this_try.turned_away_wall_s.items()})
+        received_s = self._host.now()
+        waits_wall_s = this_try.turned_away_wall_s.items()
+        self._note_turned_away({mark: self._passed_s(it, received_s) for mark, it in waits_wall_s})
         try:
             job = replace(parse_job(raw, self.fleet), dates_s=dates_s)
         except InputError:
@@ -124,7 +125,6 @@ class JobService:
         wall_s, came_s = DATED_WALL_S if job.dates_s else LEADER_WALL_S, received_s - this_try.queued_s
         # A client begins to count before its first try has left, and no capture may come too early.
         waited_wall_s = max(0.0, (this_try.waited_wall_s or 0) - BEAT_WALL_S)
-        running_s = min(self._membership.live_product_sites().values(), default=received_s)
         answer = await self._calls.ask_for_change(
             wall_s,
             is_waiting,
@@ -137,11 +137,15 @@ class JobService:
             tried_s=self._membership.first_tries.tried_s(this_try, received_s),
             queued_s=min(received_s, this_try.queued_s),
             turned_away_s=self._untold.hand_over(self._host.now()),
-            surely_waited_s=self._membership.speeds.passed_s(waited_wall_s, came_s, running_s),
+            surely_waited_s=self._passed_s(waited_wall_s, came_s),
             tokens_revision=this_try.tokens_revision,
         )
         lead = self._membership.lead
         return replace(answer, grant=_NO_ROOM) if not answer.grant and lead and lead.is_behind else answer
+
+    def _passed_s(self, wall_s: float, until_s: float) -> float:
+        running_s = min(self._membership.live_product_sites().values(), default=until_s)
+        return self._membership.speeds.passed_s(wall_s, until_s, running_s)
 
     def _note_turned_away(self, waits_s: Mapping[int, float]) -> None:
         self._untold.add(waits_s, self._host.now(), self._membership.first_tries.retry_s)

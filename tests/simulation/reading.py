@@ -32,13 +32,14 @@ class Reading(Stage):
         at_s: float = SUBMITTED_S + 60,
         shape: str = "ground",
         cancel_west_s: float | None = None,
+        policy: str = "",
     ) -> None:
         sources = [
             Submission(SUBMITTED_S, chain("west"), cancel_west_s),
             Submission(SUBMITTED_S, chain("east", lon=-139.8)),
         ]
         later = [Submission(at_s + 30 * number, job) for number, job in enumerate(readers)]
-        Trial.__init__(self, folder, shape, [*sources, *later])
+        Trial.__init__(self, folder, shape, [*sources, *later], policy=policy)
 
     def call(self, ask: Callable[[SiteCore], Awaitable[Any]]) -> Any:
         async def answer() -> Any:

@@ -38,12 +38,14 @@ def _made_again(
     """Return a plan that makes the product again, if that is better than `answer`.
 
     A late product is not given up for a capture that may turn out cloudy, nor is any once a tile has been so.
+    Nor is a step given up that runs on after its slot, since another attempt may take as long.
     """
     request, job = problem.request, problem.request.job
     due_s = request.start_s + job.deadline_s
     if isinstance(answer, Plan):
         has_limits = any(step.max_cloud_percent is not None for step in job.steps)
         is_worth_trying = answer.delivery_s > due_s > request.now_s and not has_limits
+        is_worth_trying &= not residual.is_product_overrunning
     else:
         is_worth_trying = not answer.is_for_backlog and not request.cloudy_s
     if not is_worth_trying or request.aim == "make_way" or (again := residual.without_product()) is None:

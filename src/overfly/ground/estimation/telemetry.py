@@ -16,7 +16,16 @@ from overfly.ground.estimation.holders import Holders
 from overfly.ground.estimation.plan_index import PlanIndex
 from overfly.model.jobs.plan import Output, Plan, Task
 from overfly.model.jobs.sources import NO_NEED, Need, Source
-from overfly.model.messaging.messages import Detour, DetourKey, Holding, Report, Run, StepError, Telemetry
+from overfly.model.messaging.messages import (
+    ON_TIME_S,
+    Detour,
+    DetourKey,
+    Holding,
+    Report,
+    Run,
+    StepError,
+    Telemetry,
+)
 from overfly.model.operations.incident import Failure
 from overfly.model.overruns import LAG_LASTS_S
 
@@ -162,6 +171,11 @@ class JobTelemetry:
         """
         lagging = [node for node, at_s in self.lagged_s.items() if now_s < at_s + LAG_LASTS_S]
         return len(lagging) > 1 or any(node in plan.nodes() for node in lagging)
+
+    def has_overrun(self, now_s: float, plan: Plan) -> bool:
+        """Return whether a step of `plan` was last reported to be running, and its slot is over."""
+        running = (task for task in plan.tasks if task.output in self.ends_s and task.output not in self.made)
+        return any(task.end_s < min(now_s, self.ends_s[task.output] - ON_TIME_S) for task in running)
 
     def ends_after_cuts_s(self) -> dict[Output, float]:
         """Return when each attempt ended that has completed a step which was once cut short."""

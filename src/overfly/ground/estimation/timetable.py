@@ -216,7 +216,17 @@ class Timetable:
             self.breaks.append(MissedSlot(task))
         self.sound.add(output.step)
         ready_s = task.end_s if abs(end_s - task.end_s) <= ON_TIME_S else end_s
-        self._expect(output, range(self.counts[output]), node, ready_s, end_s + 1)
+        if self._is_still_running(task, report):
+            self._place(output, node, dict.fromkeys(range(self.counts[output]), ready_s))
+        else:
+            self._expect(output, range(self.counts[output]), node, ready_s, end_s + 1)
+
+    def _is_still_running(self, task: Task, report: SatelliteReport | None) -> bool:
+        """Return whether a station's latest word is that the step runs. The end that it gave was only a guess."""
+        output, telemetry = task.output, self._telemetry
+        if report is None or output in telemetry.made or not self._fleet.is_station(task.node):
+            return False
+        return report.at_s < telemetry.ends_s.get(output, -math.inf)
 
     def _is_unsupplied(self, task: Task) -> bool:
         """Return whether the task only waits for a late source, at a node that is well, and note that."""

@@ -68,6 +68,7 @@ class Entries:
         is_rerun = self._attempts.replan(live.plan, plan) and (cause == "moved" or bool(revision.about))
         is_rerun &= not about or not self._state.losses(live.plan).about.issuperset(about)
         is_rerun &= not self._telemetry.is_slowed_by_hosts(revision.at_s, live.plan)
+        is_rerun &= not self._telemetry.has_overrun(revision.at_s, plan)
         if (least_s := plan.delivery_s - self._state.fleet.policy.repair.grace_s) > live.term_s(record):
             # The job has started over, and its earlier attempts would expire before this plan could use them.
             self._attempts.revival.forget_all()

@@ -78,12 +78,20 @@ class ResidualPlan:
             to_protect=[step for step in self._needed() if step in protected and step in available],
             old_nodes={step: self._fleet.index[self.tasks[step].node] for step in self.resumable},
             keeps_tiles=self._problem.request.aim == "make_way",
-            running={
-                step
-                for step in self.progress.begun & available.keys()
-                if min(available[step].holders[0].values()) > self._problem.now_s
-            },
+            running=self._running(),
         )
+
+    def _running(self) -> set[str]:
+        """Return the steps that have begun, and whose outputs are still to come."""
+        begun = ((step, self._artifacts[step]) for step in self.progress.begun - self.to_redo)
+        now_s = self._problem.now_s
+        return {step for step, made in begun if made.is_available and min(made.holders[0].values()) > now_s}
+
+    @property
+    def is_product_overrunning(self) -> bool:
+        """Whether a step that `without_product` would give up is still running, although its slot is over."""
+        running = self._running() & {self._graph.job.product, *self._graph.merge}
+        return any(self.tasks[step].end_s < self._problem.now_s for step in running)
 
     @cached_property
     def _trail(self) -> Trail:

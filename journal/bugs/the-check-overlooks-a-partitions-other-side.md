@@ -1,4 +1,4 @@
-# The check overlooks the other side of a partition (open)
+# The check overlooked the other side of a partition
 
 **Mechanism.** The check and the tests. **Harm.** Other broken promise.
 
@@ -6,10 +6,10 @@
 
 **Found by.** The swarm, in seed 100000100000750025.
 
-**Cause.** The events were true. Both jobs were to land at a station that was cut off from the leader until long after their passes. The first partition listed the leader's side, and the second left no majority to save a repair. The check lets a fault strike ahead of a booking only at the nodes that the fault lists.
+**Cause.** The events were true. Both jobs were to land at a station that was cut off from the leader until long after their passes. The first partition listed the leader's side, and the second left no majority to save a repair. The check let a fault strike ahead of a booking only at the nodes that the fault lists.
 
-**Fix.** None yet.
+**Fix.** A partition also strikes the stations that it does not list, if it has parted them from a site that led while it held. Those on the leader's side get no new excuse.
 
-**Test.** `tests/known_issues/test_cut_off_stations.py`, an expected failure.
+**Tests.** `tests/simulation/test_cut_off_stations.py`, and `test_a_partition_strikes_an_unlisted_station_before_its_use_only_by_parting_it_from_the_leader`.
 
 **Our wrong guess.** The seed was listed as ground control naming untouched jobs.

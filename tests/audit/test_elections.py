@@ -44,3 +44,20 @@ def test_a_partition_is_not_the_cause_of_an_election_after_a_later_fault(tmp_pat
     draft = held_up(tmp_path, ["gamma", "alpha"], 419)
     draft.fault(400, "pause", "beta", 10)
     draft.breaks(Rule.LATE, NO_OVERLAP)
+
+
+@pytest.mark.parametrize(
+    ("listed", "is_cut_off"), [(["beta"], True), (["beta", "gamma"], True), (["gamma"], False)]
+)
+def test_a_partition_strikes_an_unlisted_station_before_its_use_only_by_parting_it_from_the_leader(
+    tmp_path: Path, listed: list[str], is_cut_off: bool
+) -> None:
+    draft = Draft(tmp_path)
+    draft.log(5, "beta", "elected")
+    draft.event("booked")["spans"] = {CAMERA: [10, 200], WORKER: [10, 330], "alpha": [300, 330]}
+    draft.fault(100, "isolate", listed[0], 20, nodes=listed)
+    draft.log(110, "beta", "failure", kind="plan_broken", about=["alpha"], jobs=["j"])
+    if is_cut_off:
+        draft.passes()
+    else:
+        draft.breaks(Rule.SET_BACK, "no fault had touched it")

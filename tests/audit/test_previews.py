@@ -86,6 +86,23 @@ def test_a_site_that_is_cut_off_serves_none(draft: Draft) -> None:
     draft.breaks(Rule.PREVIEW, "cut off from the job records")
 
 
+@pytest.mark.parametrize(
+    ("unreached", "spares_records", "is_cut_off"),
+    [(["alpha", "beta"], False, True), (["alpha", "beta"], True, False), (["beta"], False, False)],
+)
+def test_a_site_that_has_lost_some_links_serves_one_only_if_it_still_reaches_most_records(
+    draft: Draft, unreached: list[str], spares_records: bool, is_cut_off: bool
+) -> None:
+    draft.fault(50, "isolate", "gamma", 200, nodes=["gamma"])
+    links = [["gamma", site] for site in unreached]
+    draft.event("fault", phase="begin").update(links=links, spares_records=spares_records)
+    draft.event("previewed")["node"] = "gamma"
+    if is_cut_off:
+        draft.breaks(Rule.PREVIEW, "cut off from the job records")
+    else:
+        draft.passes()
+
+
 @pytest.mark.parametrize("removal", [{"jobs": ["j"]}, {"before_s": 400}])
 def test_none_comes_once_the_product_is_removed(draft: Draft, removal: dict[str, object]) -> None:
     for event in ("removal_asked", "removal_found"):

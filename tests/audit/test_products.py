@@ -162,6 +162,25 @@ def test_a_lag_excuses_a_lost_copy_only_while_its_holder_or_most_sites_were_made
 
 
 @pytest.mark.parametrize(
+    ("stops_loop", "killed_s", "is_excused"),
+    [(True, 3500, True), (False, 3500, False), (True, 700, False), (True, 3700, False)],
+    ids=["stopped until killed", "only slow", "soon restarted", "logged no overrun though it could"],
+)
+def test_a_holder_that_is_killed_while_its_loop_is_stopped_needs_no_overrun(
+    draft: Draft, stops_loop: bool, killed_s: float, is_excused: bool
+) -> None:
+    draft.fault(450, "dropout", "beta", 100)
+    draft.log(600, "alpha", "disturbance", kind="lag", nodes=["alpha"], for_s=3000, stops_loop=stops_loop)
+    draft.fault(killed_s, "reboot", "alpha", 10)
+    draft.piece(killed_s + 11, "alpha", "kept", "mask")
+    draft.stored(4000, "gamma", "mask", "alpha")
+    if is_excused:
+        draft.passes()
+    else:
+        draft.breaks(Rule.GROUND_COPIES, "lost its copy on beta")
+
+
+@pytest.mark.parametrize(
     ("down_s", "lag_s", "is_excused"), [(3400, 3000, True), (3400, 500, False), (700, 3000, False)]
 )
 def test_a_lost_copy_is_excused_only_while_one_other_site_is_down_and_the_last_stands_still(

@@ -239,6 +239,14 @@ def test_a_piece_through_an_isolation(draft: Draft) -> None:
     draft.breaks(Rule.OUTAGE, "across the isolate of beta")
 
 
+def test_a_piece_may_cross_a_partial_cut_only_in_a_direction_that_is_open(draft: Draft) -> None:
+    draft.fault(100, "isolate", "beta", 300, nodes=["beta"])
+    draft.event("fault", phase="begin")["links"] = [["beta", "alpha"]]
+    draft.passes()
+    draft.event("fault", phase="begin")["links"] = [["alpha", "beta"]]
+    draft.breaks(Rule.OUTAGE, "across the isolate of beta")
+
+
 def test_two_partitions_that_are_just_alike_both_end(draft: Draft) -> None:
     for _ in range(2):
         draft.fault(10, "isolate", "beta", 20, nodes=["beta"])

@@ -38,15 +38,11 @@ def previewing(seed: int, base: type[Trial]) -> type[Trial]:
             super().__init__(folder, shape, [asking(line) for line in workload], *given, **more)
             self._previews = PreviewWatch(self)
             self._keepers_to_strike = rng.choice((0, 1, 3))
-            self._untrue: list[str] = []
-            """What the check will say because the record shows a `cut` as a whole partition."""
             self.listeners.append(self._hear_of_preview)
 
         def _hear_of_preview(self, event: Event) -> None:
             if event["event"] != "previewed":
                 return
-            if self.world.terrestrial.cuts and self.world.cluster.answers(event["node"]):
-                self._untrue.append(f"`previewed` at {event['node']} ({event['t']:.1f} s), which was cut off")
             later = partial(self._previews.fetch, rng.choice(self.world.fleet.sites), event)
             self.world.timeline.after(rng.choice(ASKED_AFTER_S), later)
             if self.offer and self._keepers_to_strike and rng.random() < 0.2 and self.is_free(event["node"]):
@@ -56,8 +52,7 @@ def previewing(seed: int, base: type[Trial]) -> type[Trial]:
 
         def judge(self) -> Outcome:
             outcome = super().judge()
-            problems = [it for it in outcome.problems if not any(words in it for words in self._untrue)]
-            problems += [*self._previews.problems, *self._previews.leftovers()]
+            problems = [*outcome.problems, *self._previews.problems, *self._previews.leftovers()]
             return Outcome(problems, outcome.figures | {"previews_fetched": self._previews.fetched})
 
     return PreviewingTrial

@@ -5,19 +5,15 @@ any job, and it fails if that never happens.
 """
 
 import math
-import re
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import nullcontext
 from dataclasses import dataclass
 from operator import methodcaller
 from pathlib import Path
 from typing import Any
-from unittest.mock import patch
 
 from msgspec.structs import replace
 
 from overfly.audit.check import check
-from overfly.audit.verdict import Rule
 from overfly.ground.records.schema import LEADER, LIVE, decode_live
 from overfly.model.fleets.almanac import FleetVersion
 from overfly.model.fleets.variation import EXACT, Variation
@@ -132,7 +128,6 @@ class Trial:
         self.world = self._simulation.world
         self.world.planning_delay_s = planning_delay_s
         self.faults: list[Fault] = []
-        self._cuts: list[tuple[Fault, Cut]] = []
         self.offer: Callable[[Fault], None] | None = None
         """A nemesis sets this. It injects a fault if that, with its own faults, is within what the promises cover."""
         self.events: list[Event] = []
@@ -195,24 +190,24 @@ class Trial:
         """Hold up a station's loop, as too much work would."""
         self.busy_until_s = max(self.busy_until_s, self.now_s) + for_s
         (machine := self.world.machines[station]).stay_busy(for_s)
-        self.disturb("lag", [station], machine._busy_until_s - self.now_s)
+        self.world.note_disturbance("lag", [station], machine._busy_until_s - self.now_s, stops_loop=True)
         if station == self.leader():
             self._invariants.held_up_until_s = machine._busy_until_s
 
     def cut(self, side: Sequence[str], cut: Cut, for_s: float) -> None:
         """Cut some of the links between the stations of `side` and the others.
 
-        A fault file has no such fault, so the record has the partition of which it is a part.
+        A fault file has no such fault, so it is recorded as a partition whose events name these links.
         """
         fault, world = Fault(self.now_s, "isolate", nodes=tuple(side), for_s=for_s), self.world
+        extent = {"links": sorted(cut.links), "spares_records": cut.spares_records}
 
         def change(phase: str, apply: Callable[[Cut], None]) -> None:
-            self._on_event(self.now_s, side[0], "fault", fault.line() | {"phase": phase})
+            self._on_event(self.now_s, side[0], "fault", fault.line() | extent | {"phase": phase})
             apply(cut)
             world.cluster.settle()
 
         self.faults.append(fault)
-        self._cuts.append((fault, cut))
         self.busy_until_s = max(self.busy_until_s, fault.at + for_s)
         change("begin", world.terrestrial.cuts.append)
         world.timeline.after(for_s, lambda: change("end", world.terrestrial.cuts.remove))
@@ -245,11 +240,8 @@ class Trial:
         self._simulation.finish()
         folder = self._simulation.record.folder
         write_faults(folder / FAULTS, sorted(self.faults, key=lambda fault: fault.at), self.world.variation)
-        # What crosses the open links of a cut must not crowd the rest out of the verdict.
-        with patch("overfly.audit.verdict.SHOWN_PER_RULE", math.inf) if self._cuts else nullcontext():
-            verdict = check(folder)
-        broken = map(str, verdict.violations)
-        problems += [problem for problem in broken if not self._blames_a_cut_for_its_open_links(problem)]
+        verdict = check(folder)
+        problems += map(str, verdict.violations)
         alarms = (e for e in self.events if e.get("kind") in ("product_lost", "archive_lost"))
         problems += [f"alarm: within the promises, {event}" for event in alarms]
         problems += [
@@ -295,18 +287,6 @@ class Trial:
             ):
                 ask = methodcaller("change_orbits", FleetVersion.of(0, 0, 0, ()), give_up=tuple(sorted(lost)))
                 self.world._ask(site, lambda core, *_, ask=ask: ask(core.operators))
-
-    def _blames_a_cut_for_its_open_links(self, problem: str) -> bool:
-        """Tell whether the check says only that a piece crossed a `cut`, by a link that this had left open."""
-        crossing = re.search(r" on (\S+) at \S+ s, came from (\S+), across (.*)", problem)
-        if crossing is None or not problem.startswith(Rule.OUTAGE):
-            return False
-        receiver, sender, partition = crossing.groups()
-        return any(
-            f"the isolate of {', '.join(fault.nodes)} ({fault.at:.1f} to" in partition
-            and (sender, receiver) not in cut.links
-            for fault, cut in self._cuts
-        )
 
     # What the records say just now
 

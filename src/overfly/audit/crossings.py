@@ -158,9 +158,10 @@ class Crossings:
         if until_s < earliest_s:
             _flag(self._audit, Rule.CROSSING, event, f"which had not held it since {until_s:.1f} s")
         for end in ends:
-            cut = self._audit.outages.throughout(end, earliest_s, event.t, ("isolate",))
-            if cut and not set(ends) <= set(cut.nodes):
-                _flag(self._audit, Rule.OUTAGE, event, f"across {cut}")
+            for cut in self._audit.outages.of(end):
+                if cut.kind == "isolate" and cut.lasts(earliest_s, event.t) and cut.blocks(*ends):
+                    _flag(self._audit, Rule.OUTAGE, event, f"across {cut}")
+                    break
 
     def _fit(
         self, event: Stored, ends: tuple[str, str], contacts: list[Contact], since_s: float, until_s: float

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from overfly.audit.context import Audit
-from overfly.audit.elections import led_again_s
+from overfly.audit.elections import cut_off_unlisted, led_again_s
 from overfly.audit.events import Booked, Ordered, Replanned, Stored
 from overfly.audit.forgotten import forgotten_contacts_s
 from overfly.audit.holdings import usable_changes
@@ -99,12 +99,16 @@ class Dependencies:
 
         Ground control may hear of a fault only once it is over, and must then give up reservations all the same.
         """
+        others = cut_off_unlisted(self._audit, outage, by_s) if outage.kind == "isolate" else ()
+        return self.hit(node, outage, by_s) or any(
+            self._was_yet_to_use(it, outage, by_s) for it in (node, *others)
+        )
+
+    def _was_yet_to_use(self, node: str, outage: Outage, by_s: float) -> bool:
         heard_s = next((t for t in self._audit.found_down_s[node] if t >= outage.begin_s), 0)
         plans = (plan for plan in self._log.all(Booked) if plan.t <= by_s + SKEW_S and node in plan.nodes)
         spans = [Span(plan.t, (plan.spans or {}).get(node, (0, plan.t))[1]) for plan in plans]
-        return self.hit(node, outage, by_s) or self._overlap(
-            spans, outage.struck_s, max(outage.end_s, heard_s)
-        )
+        return self._overlap(spans, outage.struck_s, max(outage.end_s, heard_s))
 
     def may_have_made_late(self, node: str) -> bool:
         """Return False for a satellite if the product was on the ground in good time for its deadline."""

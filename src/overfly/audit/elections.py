@@ -1,7 +1,20 @@
-"""Works out for how long after its end a partition left ground control without a leader."""
+"""Works out whom a partition cut off from the leader, and for how long after its end no site led."""
 
 from overfly.audit.context import Audit
 from overfly.audit.outages import Outage
+
+
+def cut_off_unlisted(audit: Audit, partition: Outage, by_s: float) -> frozenset[str]:
+    """Return the stations that `partition` does not list, if it had cut them off from a leader by `by_s`."""
+    elections, until_s = audit.record.elections, min(partition.end_s, by_s)
+    leaders = [one.node for one in elections if one.t <= partition.begin_s][-1:]
+    leaders += (one.node for one in elections if partition.begin_s < one.t <= until_s)
+    return frozenset(
+        station
+        for leader in leaders
+        for station in audit.stations.difference(partition.nodes)
+        if partition.blocks(leader, station) or partition.blocks(station, leader)
+    )
 
 
 def led_again_s(audit: Audit, partition: Outage) -> float:

@@ -208,6 +208,8 @@ class Disturbance(Logged):
     """A message between `nodes` is lost or late, their loops or disks are slow, or a shard there freezes or dies."""
     nodes: tuple[str, ...]
     for_s: float = 0.0
+    stops_loop: bool = False
+    """Whether a lag holds up its node's loop for all that time, and does not merely make it slow."""
 
 
 class Fault(Logged):
@@ -220,6 +222,10 @@ class Fault(Logged):
     for_s: float | None = None
     struck_s: float | None = None
     """When an operator began to strike a whole host. Its nodes went down between then and the event."""
+    links: frozenset[tuple[str, str]] | None = None
+    """The only links that a partition cuts, each from one station to another. Only a test cuts less than all."""
+    spares_records: bool = False
+    """Whether the sites' replicas of the records still reach each other across it."""
 
 
 class JobEvent(Logged):

@@ -35,6 +35,17 @@ class Outage:
     end_s: float = math.inf
     onset_s: float = 0.0
     """For how long before `begin_s` the fault was being brought about, as an operator has declared."""
+    links: frozenset[tuple[str, str]] | None = None
+    spares_records: bool = False
+
+    def lasts(self, start_s: float, end_s: float) -> bool:
+        """Return whether this fault certainly holds from `start_s` to `end_s`."""
+        return self.begin_s + SKEW_S < start_s and end_s < self.end_s - SKEW_S
+
+    def blocks(self, sender: str, receiver: str) -> bool:
+        """Return whether this partition keeps the messages of one station from another."""
+        is_across = (sender in self.nodes) != (receiver in self.nodes)
+        return is_across and (self.links is None or (sender, receiver) in self.links)
 
     @property
     def for_good(self) -> bool:
@@ -60,7 +71,8 @@ class Outages:
                 # A replaced host plays a fault again. That must not reopen the one that has ended.
                 unended = [other for other in begun.get(name, ()) if other.end_s == math.inf]
                 onset_s = 0.0 if event.struck_s is None else event.t - event.struck_s
-                begun[name] = [*unended, outage := Outage(*name, event.t, onset_s=onset_s)]
+                outage = Outage(*name, event.t, math.inf, onset_s, event.links, event.spares_records)
+                begun[name] = [*unended, outage]
                 self.all.append(outage)
                 for node in outage.nodes:
                     self._of[node].append(outage)
@@ -102,7 +114,7 @@ class Outages:
     def throughout(self, node: str, start_s: float, end_s: float, kinds: Collection[str]) -> Outage | None:
         """Return a fault of `node`, of one of `kinds`, that certainly lasts from `start_s` to `end_s`, or None."""
         for outage in self.of(node):
-            if outage.begin_s + SKEW_S < start_s and end_s < outage.end_s - SKEW_S and outage.kind in kinds:
+            if outage.kind in kinds and outage.lasts(start_s, end_s):
                 return outage
         return None
 

@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from overfly.audit.context import Audit
 from overfly.audit.events import Captured, Previewed
 from overfly.audit.job_log import JobLog
-from overfly.audit.outages import KILLS, NO_CONTACT
+from overfly.audit.outages import KILLS, NO_CONTACT, Outage
 from overfly.audit.record import Contact
 from overfly.audit.tolerance import SIZE_MB, SKEW_S
 from overfly.audit.verdict import Rule
@@ -82,11 +82,23 @@ def _gone_s(audit: Audit, log: JobLog) -> float:
 
 
 def _was_cut_off(audit: Audit, event: Previewed) -> bool:
-    sites = set(audit.fleet.sites)
+    sites = audit.fleet.sites
     return any(
-        2 * len(sites.intersection(cut.nodes)) <= len(sites) and _is_long_after(audit, event, cut.begin_s)
+        2 * len(_replicas_reached(event.node, sites, cut)) <= len(sites)
+        and _is_long_after(audit, event, cut.begin_s)
         for cut in audit.outages.during(event.node, event.t + SKEW_S, event.t + SKEW_S, ("isolate",))
     )
+
+
+def _replicas_reached(site: str, sites: tuple[str, ...], cut: Outage) -> list[str]:
+    """Return the sites with whose records those of `site` are connected both ways, if only by way of others."""
+    reached = [site]
+    for near in reached:
+        linked = (
+            far for far in sites if cut.spares_records or not (cut.blocks(near, far) or cut.blocks(far, near))
+        )
+        reached += [far for far in linked if far not in reached]
+    return reached
 
 
 def _is_long_after(audit: Audit, event: Previewed, since_s: float) -> bool:

@@ -2,6 +2,7 @@
 
 A station *stood still* only where two witnesses agree: a `disturbance` says that it was made to lag, and its own
 `overrun` says that no timer of its fired. So a station that is merely slow, or falls behind by itself, has no excuse.
+One that is killed before its loop runs again logs no `overrun`, so the `disturbance` must say that it stopped the loop.
 
 A site that a fault has stopped is as much missing from the majority as one that stands still.
 """
@@ -10,7 +11,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from overfly.audit.context import Audit
-from overfly.audit.outages import STOPS
+from overfly.audit.outages import KILLS, STOPS
 
 Span = tuple[float, float]
 
@@ -39,3 +40,5 @@ def _standstills(audit: Audit, node: str) -> Iterator[Span]:
         for overrun in audit.overruns_of[node]:
             if overrun.work == "timer" and overrun.lag_s > audit.tolerance.act_s:
                 yield max(lag.t, overrun.t - overrun.lag_s), min(lag.t + lag.for_s, overrun.t)
+        if lag.stops_loop and (kills := audit.outages.during(node, lag.t, lag.t + lag.for_s, KILLS)):
+            yield lag.t, min(kill.begin_s for kill in kills)

@@ -104,9 +104,9 @@ class World:
             self.cluster.restarted(name)
         machine.core.start()
 
-    def note_disturbance(self, kind: str, nodes: Sequence[str], for_s: float = 0) -> None:
+    def note_disturbance(self, kind: str, nodes: Sequence[str], for_s: float = 0, **more: object) -> None:
         """Write into the record that a fault begins which no file of faults can give."""
-        fields = {"kind": kind, "nodes": nodes, "for_s": round(for_s, 3)}
+        fields = {"kind": kind, "nodes": nodes, "for_s": round(for_s, 3), **more}
         self.events.write(self.timeline.now_s, nodes[0], "disturbance", fields)
 
     def end_shards(self) -> None:

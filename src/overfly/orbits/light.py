@@ -50,6 +50,14 @@ async def start_in_turns(job: Job, epoch: datetime, submitted_s: float, clock: C
     return starts_s[-1]
 
 
+def may_wait(job: Job, epoch: datetime, submitted_s: float, for_s: float) -> bool:
+    """Return whether a job's captures may put its start off by over `for_s`. One capture tells, so this is quick."""
+    capture = next((step for step in job.steps if step.op == CAPTURE), None)
+    if job.start == "now" or capture is None:
+        return False
+    return _opening(capture, epoch, submitted_s + job.not_before_s).chosen_s > submitted_s + for_s
+
+
 class _Opening(NamedTuple):
     first_s: float
     """When a capture is first allowed."""

@@ -213,6 +213,21 @@ def test_an_analyst_sees_that_a_control_site_is_down(site: Site) -> None:
     expect(site.page.locator("#age")).to_have_text("control sites down: 1")
 
 
+def test_a_plain_station_that_is_down_is_named(site: Site, tmp_path: Path) -> None:
+    overview = as_an_operator(site, tmp_path)
+    plain = next(station.name for station in site.answers["fleet"]["stations"] if not station.control)
+    overview["down"] = {plain: 100}
+    expect(site.page.locator("#age")).to_have_text("stations down: 1")
+    expect(site.page.locator("#warnings")).to_have_text(f"these stations are down: {plain}")
+
+
+def test_an_analyst_sees_that_a_host_is_down(site: Site) -> None:
+    site.open()
+    expect(site.page.locator("#age")).to_contain_text("live")
+    site.answers["fleet"] = FLEET | {"silent_hosts": 1}
+    expect(site.page.locator("#age")).to_have_text("hosts down: 1")
+
+
 def test_an_analyst_sees_that_admission_is_paused(site: Site) -> None:
     site.open()
     expect(site.page.locator("#age")).to_contain_text("live")

@@ -31,6 +31,7 @@ from overfly.orders.order import Order, OrderQuote, PartQuote
 from overfly.security.sign_outs import SignOuts
 from tests.api import test_console as stand_in
 from tests.api.test_console import CLOCK, STATUS, Site, as_an_operator, open_the_map
+from tests.cluster.fleets import eventually
 from tests.cluster.test_map import draw, go_to, press
 from tests.desk.desk_behind import DeskBehind, Run, loop_of_its_own
 from tests.desk.world import EPOCH
@@ -80,11 +81,17 @@ def await_the_quote(page: Page) -> None:
     expect(page.locator("#quote")).to_contain_text("Arrives")
 
 
+def middle_of_the_map(page: Page) -> dict[str, float]:
+    box = page.locator("#chart").bounding_box()
+    return {"x": box["x"] + box["width"] / 2, "y": box["y"] + box["height"] / 2}
+
+
 def is_an_order(request: Request) -> bool:
     return request.method == "POST" and request.url.endswith("/v1/orders")
 
 
 def order_that_is_sent(page: Page) -> dict[str, Any]:
+    page.route("**/v1/orders/*", lambda route: route.fulfill(status=404, json={"reason": "no such order"}))
     page.route("**/v1/orders", lambda route: route.fulfill(status=422, json={"reason": "that is enough"}))
     with page.expect_request(is_an_order) as sent:
         press(page, "Place the order")
@@ -214,6 +221,40 @@ def test_a_lost_answer_leads_to_no_second_order(desk: DeskBehind, is_triggered: 
     said = place(page)
     assert "choose another key" not in said and "No second one has been placed" in said
     assert len(desk.world.books.all(Order)) == 1
+
+
+def test_an_old_order_is_not_taken_for_a_try_that_got_no_answer(desk: DeskBehind) -> None:
+    desk.ask("POST", "/v1/orders", **ORDER | {"area": [0, 0, 0.1, 0.1]}).raise_for_status()
+    upload(page := open_the_form(desk.site), shapely.box(*BOX))
+    page.get_by_label("Name").fill(ORDER["key"])
+    page.route("**/v1/orders", lambda route: route.abort(), times=1)
+    place(page)
+    said = place(page)
+    assert "nothing has been ordered" in said and "had been placed" not in said
+
+
+def test_a_shape_is_shown_while_it_is_drawn(site: Site) -> None:
+    def look() -> bytes:
+        return page.screenshot(clip=middle_of_the_map(page) | {"width": 100, "height": 100})
+
+    go_to(page := open_the_form(site), 37.9, 23.6)
+    press(page, "Polygon")
+    site.await_calls("fleet/clock", 2)
+    before = look()
+    draw(page, "Polygon", (-50, 20), (150, 20), (150, 150))
+    eventually(lambda: look() != before)
+
+
+def test_a_shape_that_is_let_go_beside_the_map_is_quoted_again(site: Site) -> None:
+    go_to(page := open_the_form(site), 37.9, 23.6)
+    press(page, "This view")
+    await_the_quote(page)
+    x, y = middle_of_the_map(page).values()
+    page.mouse.click(x, y)
+    page.mouse.down()
+    page.mouse.move(page.locator("#chart").bounding_box()["x"] - 30, y, steps=10)
+    with page.expect_request("**/order-quotes"):
+        page.mouse.up()
 
 
 @pytest.mark.parametrize("is_triggered", [True, False])

@@ -78,6 +78,7 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
             "interval_s": INTERVAL_S,
             "is_led": site.serving,
             "unheard_sites": site.membership.unheard(),
+            "silent_hosts": sum(silence.until_s is None for silence in site.hosts.silences()),
             "refusing": "paused" if lead and lead.is_paused else "disk" if site.full_disks() else None,
         }
         return as_json(200, nodes | here)

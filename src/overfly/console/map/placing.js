@@ -24,8 +24,13 @@ export class Placing {
       const doubted = this.#doubted;
       const earlier = doubted && (await lookUp(doubted));
       if (earlier) return { order: earlier, view: doubted.view, by: "an earlier try" };
-      const { view, key } = (this.#doubted = { view: request.schedule ? "standing" : "order", key: request.key });
-      const otherwise = doubted?.view === view && doubted.key === key ? "an earlier try" : "another";
+      const [view, key] = [request.schedule ? "standing" : "order", request.key];
+      const isRepeat = doubted?.view === view && doubted.key === key;
+      // Only if the name was free before the first try can an order that is found later be that try's.
+      const old = !isRepeat && (await lookUp({ view, key }));
+      if (old) return { order: old, view, by: "another" };
+      this.#doubted = { view, key };
+      const otherwise = isRepeat ? "an earlier try" : "another";
       try {
         const answer = await call(COLLECTIONS[view], SEND_WAIT_WALL_S, null, { method: "POST", body: request });
         if (answer.status !== CREATED) this.#doubted = doubted;

@@ -19,10 +19,11 @@ class Adapter extends terra.TerraDrawMapLibreGLAdapter {
     return { lng: lng - this.#meridianInView(), lat };
   }
 
-  render(changes, styling) {
+  /** Every shape passes through here on its way to the map. `render` gets only some. */
+  renderFrame(changes, ...more) {
     const placed = (shapes) => shapes.map((it) => ({ ...it, geometry: withLongitudes(it.geometry, (lon) => lon + this.meridian) }));
     const { created, updated, unchanged } = changes;
-    super.render({ ...changes, created: placed(created), updated: placed(updated), unchanged: placed(unchanged) }, styling);
+    super.renderFrame({ ...changes, created: placed(created), updated: placed(updated), unchanged: placed(unchanged) }, ...more);
   }
 
   #meridianInView() {
@@ -58,6 +59,8 @@ export class Sketch {
     this.#adapter = new Adapter({ map, coordinatePrecision: 6 });
     this.#draw = new terra.TerraDraw({ adapter: this.#adapter, modes: modes() });
     this.#draw.start();
+    // Terra Draw ends a drag only if the map itself hears the button released.
+    map.getCanvas().addEventListener("pointerdown", ({ target, pointerId }) => target.setPointerCapture(pointerId));
     this.#draw.on("finish", (id) => {
       this.#finished.add(id);
       if (!["point", "select"].includes(this.tool)) this.#draw.setMode("select");

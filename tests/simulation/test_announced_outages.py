@@ -1,12 +1,14 @@
 """An outage is announced at short notice, and nothing is taken down."""
 
 from pathlib import Path
+from unittest.mock import patch
 
+from overfly.ground.sequencer.booking.planner_queue import PlannerQueue
 from overfly.model.operations.outage import PlannedOutage
 from tests.simulation.reading import reader
 from tests.simulation.stage import Stage
 from tests.simulation.test_booked_passes import booking, is_relayed, pointed, run_to
-from tests.simulation.test_needed_sources import announce_for_camera, is_on_time, staged, west
+from tests.simulation.test_needed_sources import DAY_S, announce_for_camera, is_on_time, pinned, staged, west
 from tests.simulation.test_outages import answer, service
 
 
@@ -40,3 +42,11 @@ def test_a_reader_follows_its_moved_source_though_every_site_has_an_outage_ahead
         announce(stage, site, first_s, 8 * 3600)
     stage.keeps_every_promise()
     assert is_on_time(stage, "joined") and stage.record("joined").ended_s > first_s
+
+
+def test_a_job_for_days_ahead_that_cannot_avoid_an_outage_seldom_tries_again(tmp_path: Path) -> None:
+    stage = staged(tmp_path, pinned(not_before_s=2 * DAY_S, deadline_s=DAY_S))
+    with patch.object(PlannerQueue, "plan", autospec=True, side_effect=PlannerQueue.plan) as searches:
+        announce(stage, "s-003", 2 * DAY_S, DAY_S)
+        stage.run(3 * 3600)
+    assert searches.call_count == 1

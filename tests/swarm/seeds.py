@@ -50,7 +50,7 @@ from tests.swarm.removing import removing
 from tests.swarm.roster import roster_trial
 from tests.swarm.sharded import sharded
 from tests.swarm.sharing import sharing
-from tests.swarm.trial import Trial
+from tests.swarm.trial import SignedTrial, Trial
 from tests.swarm.uneven import uneven
 
 JOBS_SPAN_S = 3600
@@ -145,7 +145,7 @@ class Result(NamedTuple):
     """A hash of all events."""
 
 
-def play(seed: int, folder: Path | None = None, new_trial: type[Trial] = Trial) -> Result:
+def play(seed: int, folder: Path | None = None, new_trial: type[Trial] = SignedTrial) -> Result:
     """Play and check one seed. Its record is kept only if a folder is given."""
     if folder is None:
         with tempfile.TemporaryDirectory() as scratch:

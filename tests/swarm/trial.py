@@ -97,6 +97,9 @@ class Outcome:
 
 
 class Trial:
+    ground_key: bytes | None = None
+    """A scenario has no keys, so that it can make up commands."""
+
     def __init__(
         self,
         folder: Path,
@@ -126,7 +129,7 @@ class Trial:
         write_workload(scenario.workload_path, workload)
         self._simulation = Simulation(scenario, seed, noise, None if shifts else contacts_of(shape), speed)
         self.world = self._simulation.world
-        self.world.planning_delay_s = planning_delay_s
+        self.world.planning_delay_s, self.world.ground_key = planning_delay_s, self.ground_key
         self.faults: list[Fault] = []
         self.offer: Callable[[Fault], None] | None = None
         """A nemesis sets this. It injects a fault if that, with its own faults, is within what the promises cover."""
@@ -338,3 +341,9 @@ class Trial:
             self.busy_until_s = max(self.busy_until_s, *starts_s)
         for listener in self.listeners:
             listener(self.events[-1])
+
+
+class SignedTrial(Trial):
+    """Its nodes have keys as real ones do, and so keep the rules against replays."""
+
+    ground_key = bytes(range(32))

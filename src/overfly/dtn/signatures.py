@@ -11,7 +11,7 @@ fleet's versions, which orders nothing, and may be the last that can reach a sat
 A sender that is not sure that a bundle has crossed sends it again, so genuine bundles do arrive twice. A replay
 looks the same, and has no more effect. Neither is logged as a rejection: both are counted in an event of their own.
 
-A simulation has no keys, and its bodies travel unsigned.
+A simulation has keys only if it is given a `ground_key`, as the swarm's are. Otherwise its bodies travel unsigned.
 """
 
 import hmac

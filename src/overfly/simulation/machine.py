@@ -87,6 +87,8 @@ class Machine:
     _take: Callable[[str, bytes], None]
     costs: Costs | None = None
     signing_key: bytes | None = None
+    ground_key: bytes | None = None
+    """The control sites' signing key, from which those for outputs follow."""
     sealing_key = b""
     is_in_cluster = False
     stale_s = STALE_S
@@ -138,7 +140,7 @@ class Machine:
     @cached_property
     def maker_keys(self) -> MakerKeys:
         """Outputs are signed as on real hosts, with keys that are the same in every run."""
-        return Warrantor(self.sealing_key, None).keys_for(self.name)
+        return Warrantor(self.sealing_key, self.ground_key).keys_for(self.name)
 
     def upgraded_versions(self, records: Mapping[str, bytes], fleet: Fleet) -> Mapping[str, bytes]:
         return records

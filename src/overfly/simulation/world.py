@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 
 from overfly.contacts.plan import ContactPlan
+from overfly.dtn.signatures import satellite_key
 from overfly.ground.network.first_try import ThisTry
 from overfly.ground.network.tickets import IsWaiting
 from overfly.ground.service.jobs import JobService
@@ -78,6 +79,8 @@ class World:
         """How long the next message between a sequencer and a shard takes, if any time. Set it before the start."""
         self.costs: Costs | None = None
         """What ground control's work costs, if it takes any time. Set it before the start."""
+        self.ground_key: bytes | None = None
+        """With this, commands and telemetry are signed as on real hosts. Set it before the start."""
         self.new_shard: Callable[[SimulatedShards, Seat], SimulatedShard] = SimulatedShard
         self.replicas: Replicas = InlineReplicas(fleet.first, contacts)
         self.plug_ins = SimulatedPlugIns(fleet, self.timeline)
@@ -178,6 +181,10 @@ class World:
         )
         self.machines[name] = machine
         machine.plug_ins, machine.costs = self.plug_ins, self.costs
+        if key := self.ground_key:
+            machine.ground_key = key
+            if name in self.fleet.sites or not self.fleet.is_station(name):
+                machine.signing_key = key if name in self.fleet.sites else satellite_key(key, name)
         machine.uncancel = partial(self.radios.resume, name)
         machine.true_orbits = self.contacts.almanac
         contacts = self.contacts.as_of(machine.true_orbits.joined_in(name))

@@ -170,9 +170,11 @@ class Setbacks:
         """Log a setback if faults at sites may have delayed the job's submission enough to put its deadline at risk.
 
         A job that waits for its captures may have lost a whole night by a short delay, or nothing by a long one.
+        A wait of seconds, as the pool's own is, is no setback while it leaves the margin that every first plan has.
         """
         lost_s = live.put_off_s if live.waits_for_captures else live.unseen_s
-        is_at_risk = lost_s > SKEW_S and live.plan.delivery_s + SAFE_MARGIN_S > record.due_s - lost_s
+        margin_s = SAFE_MARGIN_S if lost_s > SLIP_S else self._state.fleet.policy.admission.min_margin_s
+        is_at_risk = lost_s > SKEW_S and live.plan.delivery_s + margin_s > record.due_s - lost_s
         if live.held_up_by and is_at_risk:
             self.was_admitted_late = True
             if live.is_wait_guessed:

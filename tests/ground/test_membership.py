@@ -9,7 +9,7 @@ from tests.fleets import small
 
 
 def test_the_first_tick_after_a_lag_still_hears_the_other_sites() -> None:
-    fleet, host = small(), Mock(speed=1, frozen_s=0)
+    fleet, host = small(), Mock(speed=1, frozen_s=0, wall_s=lambda: 0)
     host.name, other, host.now.return_value = *fleet.sites[:2], 100
     membership = Membership(host, fleet)
     membership.hear(Heartbeat(other, 0, 0, sent_s=100))
@@ -25,7 +25,7 @@ def test_the_first_tick_after_a_lag_still_hears_the_other_sites() -> None:
 
 
 def test_a_station_that_lags_again_and_again_counts_its_ticks_and_not_seconds() -> None:
-    fleet, host = small(), Mock(speed=1, frozen_s=0)
+    fleet, host = small(), Mock(speed=1, frozen_s=0, wall_s=lambda: 0)
     host.name, other, host.now.return_value = *fleet.sites[:2], 100
     membership = Membership(host, fleet)
 

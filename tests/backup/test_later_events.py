@@ -29,3 +29,16 @@ def test_a_damaged_line_of_a_log_removes_no_product(
     path.write_bytes(line)
     found = read_logs([path])
     assert (found.deleted, found.horizons) == ([], [])
+
+
+@pytest.mark.parametrize("event", ["admitted", "booked", "delivered"])
+def test_a_damaged_era_makes_no_later_job(tmp_path: Path, event: str) -> None:
+    stage = Stage(tmp_path, chain())
+    stage.until("delivered")
+    logged = stage.all(event)[0]
+    log = EventLog(path := tmp_path / "site.jsonl")
+    log.write(logged["t"], logged["node"], event, logged)
+    log.close()
+    assert [mention.record.job_id for mention in read_logs([path]).mentions] == [("a", 0)]
+    path.write_bytes(path.read_bytes().replace(b'"era":0', b'"era":1'))
+    assert read_logs([path]).mentions == []

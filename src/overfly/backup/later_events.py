@@ -1,7 +1,8 @@
 """Reads which jobs a lost fleet's event logs tell of.
 
 The logs are not synced, so they may lack the latest jobs. They only add to what the disks show.
-A line that would have a product left out has a checksum, and counts only if that is right. Release 0.4.0 logged none.
+A line that can undo what the backup has, by a removal or by a later job under its key, has a checksum. It counts only
+if that is right. Release 0.4.0 logged none.
 """
 
 import gzip
@@ -84,6 +85,8 @@ def read_logs(logs: Iterable[Path]) -> Logged:
             if event.event == "product_deleted" and event.check in (None, check_of(event.job, event.era)):
                 deleted.append((log, JobId(event.job, event.era)))
             if event.event not in _IDENTIFYING and event.event not in _TRACES:
+                continue
+            if event.check not in (None, check_of(event.job, event.era, event.submitted_s)):
                 continue
             last_s = max(last_s, event.t)
             if event.job not in latest or _rank(event) > _rank(latest[event.job][0]):

@@ -29,6 +29,11 @@ class Admitted(JobEvent):
     owner: str
     submitted_s: float
     era: Era
+    check: int = 0
+    """The checksum of `job`, `era` and `submitted_s`, by which a restore tells that those are right."""
+
+    def __post_init__(self) -> None:
+        self.check = check_of(self.job, self.era, self.submitted_s)
 
 
 class Refused(JobEvent):
@@ -98,6 +103,11 @@ class Booked(JobEvent):
     """The job's start, if it waits until its captures are possible."""
     about: Sequence[str] | UnsetType = UNSET
     """If a new leader has taken over a repaired plan, the nodes that the repair was made to avoid."""
+    check: int = 0
+    """The checksum of `job`, `era` and `submitted_s`, by which a restore tells that those are right."""
+
+    def __post_init__(self) -> None:
+        self.check = check_of(self.job, self.era, self.submitted_s)
 
 
 class Ordered(JobEvent):
@@ -155,6 +165,11 @@ class Delivered(JobEvent):
     """The time from the job's start until ground control began to write the delivery to its records."""
     start_s: float | UnsetType = UNSET
     """The job's start, if it waited until its captures were possible."""
+    check: int = 0
+    """The checksum of `job`, `era` and `submitted_s`, by which a restore tells that those are right."""
+
+    def __post_init__(self) -> None:
+        self.check = check_of(self.job, self.era, self.submitted_s)
 
 
 class Failed(JobEvent):

@@ -14,11 +14,12 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import Page, Route, expect
 
+from overfly.model.jobs.expiry import Horizon
 from overfly.model.jobs.history import JobHistory
 from overfly.model.jobs.job import JobRecord
 from overfly.model.operations.incident import Incident, Incidents
 from overfly.model.operations.logbook import Refusals
-from overfly.model.operations.status import FleetStatus, HostStatus, SiteStatus
+from overfly.model.operations.status import FleetStatus, FleetTroubles, HostStatus, SiteStatus
 from overfly.model.operations.use import Use
 from tests.cluster.browser import page_at, sign_in
 from tests.simulation.stage import Stage, chain
@@ -54,6 +55,7 @@ class Site:
         self.answers: dict[str, object] = {
             "fleet": FLEET,
             "fleet/clock": CLOCK,
+            "fleet/troubles": FleetTroubles(0, 0, False),
             "jobs": {"jobs": [], "cursor": 0, "next": None},
             "changes": b"id: 0\n\n",
         }
@@ -509,3 +511,38 @@ def test_no_heading_is_cut_off_and_no_note_covers_a_button(site: Site, tmp_path:
     page.set_viewport_size({"width": 375, "height": 720})
     cancel.click(trial=True)
     assert page.locator("#job h1").bounding_box()["height"] < 50
+
+
+def test_an_analyst_s_pill_tells_of_each_trouble(site: Site) -> None:
+    site.open()
+    for troubles, words in [
+        (FleetTroubles(0, 0, False), "● live"),
+        (FleetTroubles(2, 0, False), "stations down: 2"),
+        (FleetTroubles(None, 0, False), "no word of the stations"),
+        (FleetTroubles(0, 3, False), "stations without contacts: 3"),
+        (FleetTroubles(0, 0, True), "the satellites' hosts are too slow"),
+    ]:
+        site.answers["fleet/troubles"] = troubles
+        expect(site.page.locator("#age")).to_have_text(words)
+
+
+def test_an_operator_sees_that_the_fleet_is_too_slow_to_admit_jobs(site: Site, tmp_path: Path) -> None:
+    as_an_operator(site, tmp_path)
+    site.answers["fleet/status"] = replace(STATUS, is_too_slow=True)
+    expect(site.page.locator("#age")).to_have_text("the satellites' hosts are too slow")
+    expect(site.page.locator("#warnings")).to_contain_text("new jobs must wait")
+
+
+@pytest.mark.parametrize("spared", [0, 1])
+def test_a_spared_product_neither_looks_expired_nor_hides_those_that_are(
+    site: Site, tmp_path: Path, spared: int
+) -> None:
+    (stage := Stage(tmp_path, chain())).until("delivered")
+    jobs = [replace(stage.record("a"), key=f"job-{n}", start_s=-n, ended_s=n) for n in range(5)]
+    site.answers["jobs"] = {"jobs": jobs, "cursor": 0, "next": None}
+    site.open()
+    expect(rows := site.page.locator("a.job")).to_have_count(len(jobs))
+    horizon = site.answers["expiry/horizon"] = Horizon(3.5, spared=frozenset({jobs[spared].key}))
+    site.answers |= {f"jobs/{job.key}": horizon.shown(job) for job in jobs}
+    site.answers |= {f"jobs/{job.key}/history": {} for job in jobs}
+    expect(rows).to_contain_text(["delivered" if n in (spared, 4) else "expired" for n in range(5)])

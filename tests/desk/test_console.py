@@ -4,6 +4,7 @@ The name of this file puts it in the pool of the tests that keep to the real clo
 """
 
 import hashlib
+import io
 import json
 import math
 import re
@@ -13,9 +14,11 @@ from pathlib import Path
 from typing import Any
 
 import httpx
+import numpy as np
 import pytest
 import shapely
 from msgspec.structs import replace
+from PIL import Image
 from playwright.sync_api import Page, Request, Route, expect
 from starlette.responses import Response
 from starlette.types import Receive, Scope, Send
@@ -32,7 +35,7 @@ from overfly.security.sign_outs import SignOuts
 from tests.api import test_console as stand_in
 from tests.api.test_console import CLOCK, STATUS, Site, as_an_operator, open_the_map
 from tests.cluster.fleets import eventually
-from tests.cluster.test_map import draw, go_to, press
+from tests.cluster.test_map import ZOOM, draw, go_to, press
 from tests.desk.desk_behind import DeskBehind, Run, loop_of_its_own
 from tests.desk.world import EPOCH
 from tests.runtime.memory_records import MemoryRecords
@@ -255,6 +258,84 @@ def test_a_shape_that_is_let_go_beside_the_map_is_quoted_again(site: Site) -> No
     page.mouse.move(page.locator("#chart").bounding_box()["x"] - 30, y, steps=10)
     with page.expect_request("**/order-quotes"):
         page.mouse.up()
+
+
+@pytest.mark.parametrize("is_placed_meanwhile", [False, True])
+def test_a_503_makes_no_other_order_of_that_name_pass_for_the_new_one(
+    desk: DeskBehind, is_placed_meanwhile: bool
+) -> None:
+    def place_the_other() -> None:
+        desk.ask("POST", "/v1/orders", **ORDER | {"area": [15, 78.2, 15.5, 78.3]}).raise_for_status()
+
+    def refuse(route: Route) -> None:
+        if is_placed_meanwhile:
+            place_the_other()
+        route.fulfill(status=503, json={"reason": "no majority"})
+
+    if not is_placed_meanwhile:
+        place_the_other()
+    upload(page := open_the_form(desk.site), shapely.box(*BOX))
+    page.get_by_label("Name").fill("port")
+    page.route("**/v1/orders", refuse, times=1)
+    assert "nothing has been ordered" in place(page)
+    assert [order.parts[0].bbox[0] < 16 for order in desk.world.books.all(Order)] == [True]
+
+
+def test_a_503_makes_no_old_order_on_the_same_terms_pass_for_the_new_one(desk: DeskBehind) -> None:
+    def order() -> str:
+        page.get_by_label("Name").fill("port")
+        upload(page, shapely.box(*BOX))
+        return place(page)
+
+    page = open_the_form(desk.site)
+    order()
+    page.get_by_role("link", name="New order").press("Enter")
+    expect(page.locator("#hint")).to_contain_text("Draw on the map")
+    page.route("**/v1/orders", lambda route: route.fulfill(status=503, json={"reason": "busy"}), times=1)
+    assert "nothing has been ordered" in order()
+
+
+def await_ink(page: Page, right: int, down: int, is_there: bool = True) -> None:
+    """Wait until the map shows the colour of drawing, or does not, so far right of and below its middle."""
+    box, ink = page.locator("#chart").bounding_box(), page.evaluate("getComputedStyle(document.body).color")
+    x, y = box["x"] + box["width"] / 2 + right, box["y"] + box["height"] / 2 + down
+
+    def has_ink() -> bool:
+        shot = page.screenshot(clip={"x": x - 4, "y": y - 4, "width": 8, "height": 8})
+        pixels = np.asarray(Image.open(io.BytesIO(shot)).convert("RGB"), int)
+        return bool((abs(pixels - list(map(int, re.findall(r"\d+", ink)))).max(axis=2) < 30).any())
+
+    eventually(lambda: has_ink() == is_there)
+
+
+@pytest.mark.parametrize("lon", [0, -140, 179.99])
+def test_a_shape_shows_where_it_is_being_drawn(site: Site, lon: float) -> None:
+    go_to(page := open_the_form(site), -50, lon)
+    for tool in ("Polygon", "Line"):
+        press(page, "Clear")
+        await_ink(page, 50, -100, is_there=False)
+        draw(page, tool, (-100, -100), (100, -100), (100, 100))
+        await_ink(page, 50, -100)
+
+
+def test_a_drag_that_is_let_go_beside_the_map_ends_and_is_quoted(site: Site) -> None:
+    def west_of(request: dict[str, Any]) -> float:
+        return shapely.from_geojson(json.dumps(request["area"])).bounds[0]
+
+    go_to(page := open_the_form(site), -50, -140)
+    with page.expect_request("**/order-quotes") as first:
+        press(page, "This view")
+    await_the_quote(page)
+    box = page.locator("#chart").bounding_box()
+    x, y = box["x"] + box["width"] / 4, box["y"] + box["height"] / 2
+    page.mouse.click(x, y)
+    page.mouse.down()
+    page.mouse.move(box["x"] - 30, y, steps=10)
+    page.mouse.up()
+    moved_deg = (x - box["x"] + 30) * 360 / 512 / 2**ZOOM
+    page.mouse.move(x, y, steps=3)  # This would move the shape back, if the drag went on.
+    west = west_of(order_that_is_sent(page))
+    assert west == pytest.approx(west_of(first.value.post_data_json) - moved_deg, abs=moved_deg / 4)
 
 
 @pytest.mark.parametrize("is_triggered", [True, False])

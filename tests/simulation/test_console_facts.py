@@ -10,10 +10,11 @@ import shapely
 from overfly.api.replies import respond
 from overfly.model.calls.principal import FIRST_OPERATOR, Principal
 from overfly.model.codec import decode_json
+from overfly.model.jobs.expiry import ExpiryChange, Horizon
 from overfly.model.jobs.job import ErrorBody, Job
 from overfly.model.jobs.job_format import job_to_json
 from overfly.model.operations.incident import Incidents
-from overfly.model.operations.status import HostStatus
+from overfly.model.operations.status import FleetTroubles, HostStatus, troubles_in
 from overfly.orders.areas import Tile
 from overfly.orders.order import Order
 from overfly.orders.parts import cut_into_parts, widened
@@ -27,6 +28,9 @@ from tests.simulation.rehearsing import Orderer
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_cloud import CLEARS_UP, looks, order, under
 from tests.simulation.test_outages import answer
+from tests.simulation.test_products_as_inputs import ARCHIVED_S, Reading, reader
+from tests.simulation.test_quotas import Services
+from tests.simulation.test_slow_hosts import satellites, stall
 from tests.simulation.test_status import Cluster
 
 SATELLITES_HOSTS = "odd", "even"
@@ -142,3 +146,40 @@ def test_the_incidents_call_no_station_down_that_is_heard(tmp_path: Path) -> Non
     body = answer(stage, stage.world.machines[stage.leader()].core.operators.incidents(500, None, None)).body
     text = render(decode_json(body, Incidents), fleet.epoch, in_full=False)
     assert re.findall(r"(\S+) is down", text) == [dead] and "is up, but its contacts fail" in text
+
+
+def test_the_troubles_count_a_dead_station_and_then_those_without_contacts(tmp_path: Path) -> None:
+    def troubles() -> FleetTroubles:
+        return troubles_in(answer(cluster.stage, cluster.asked.status.status()))
+
+    (cluster := Cluster(tmp_path)).run(60)
+    assert troubles() == FleetTroubles(0, 0, False)
+    cluster.stage.strike(
+        "dropout", next(it.name for it in cluster.stage.world.fleet.stations if not it.control)
+    )
+    cluster.run(HOUR_S)
+    assert troubles() == FleetTroubles(1, 0, False)
+    cluster.stage.strike("dropout", *(it.name for it in cluster.stage.world.fleet.satellites))
+    for host in SATELLITES_HOSTS:
+        del cluster.boot_s[host]
+    cluster.run(2 * HOUR_S)
+    assert troubles().stations_without_contacts
+
+
+def test_every_site_tells_that_the_fleet_is_too_slow_to_admit_jobs(tmp_path: Path) -> None:
+    stall(stage := Services(tmp_path), satellites(stage), 20, 60, 40)
+    for site in stage.world.fleet.sites:
+        assert troubles_in(answer(stage, stage.world.machines[site].core.status.status())).is_too_slow
+
+
+def test_the_horizon_names_a_spared_product_only_to_those_who_may_see_it(tmp_path: Path) -> None:
+    def horizon_for(who: Principal) -> Horizon:
+        return stage.call(lambda core: core.expiry.horizon(who))
+
+    stage = Reading(tmp_path, reader("west", not_before_s=2 * HOUR_S), at_s=ARCHIVED_S)
+    stage.until("booked", job="joined")
+    stage.call(lambda core: core.expiry.change(ExpiryChange(products_days=1 / 24), FIRST_OPERATOR))
+    stage.run(HOUR_S)
+    own, others = horizon_for(FIRST_OPERATOR), horizon_for(Principal("eve", "analyst"))
+    assert (own.spared, others.spared) == ({"west"}, set())
+    assert others.products_s > stage.record("east").ended_s

@@ -125,7 +125,7 @@ class SiteCore(StationCore):
             self.hosts,
             self.logbook,
             self.why_not_ready,
-            lambda: self.leader.state.unheard() if self.leader else None,
+            lambda: self.leader.state if self.leader else None,
             lambda: self.uploader.to_tell() if self.uploader else None,
         )
         checked = CheckedSegments(host.disk, fleet, self.archive)

@@ -19,6 +19,7 @@ from overfly.model.codec import decode_json
 from overfly.model.fleets.fleet import Fleet
 from overfly.model.fleets.roster import without_leavers
 from overfly.model.operations.overview import Overview
+from overfly.model.operations.status import troubles_in
 from overfly.orbits.doubts import doubts, out_of_orbit, out_of_reach
 from overfly.orbits.ephemeris import KNOT_S, Propagator
 from overfly.orders.resolution import joinable, parts_mb, resolutions_m
@@ -87,6 +88,11 @@ def fleet_routes(site: SiteCore, contacts: ContactPlan) -> APIRouter:
     async def tell_time() -> Response:
         """Get the mission time and the speed of the clock. Any token may call this."""
         return await refusal_for_clock(site.membership) or as_json(200, clock())
+
+    @routes.get("/troubles")
+    async def troubles() -> Response:
+        """Count the stations that are out of service, and say if the fleet is too slow. Any token may call this."""
+        return as_json(200, troubles_in(await awaited(site.status.status())))
 
     @routes.get("/overview", dependencies=[OBSERVERS_TOO])
     async def overview() -> Response:

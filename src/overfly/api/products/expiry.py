@@ -1,4 +1,4 @@
-"""Serves the calls with which operators say when products and jobs expire."""
+"""Serves the calls with which operators say when products and jobs expire, and anybody finds out what has expired."""
 
 from fastapi import APIRouter, Request, Response
 
@@ -15,16 +15,21 @@ from overfly.model.jobs.job import Answer
 
 
 def expiry_routes(site: SiteCore) -> APIRouter:
-    routes = APIRouter(prefix="/v1/expiry", tags=["operators"], dependencies=[OBSERVERS_TOO])
+    routes = APIRouter(prefix="/v1/expiry", tags=["operators"])
 
-    @routes.get("")
+    @routes.get("/horizon")
+    async def horizon(request: Request) -> Response:
+        """Find out which of your jobs and products have expired. Any token may call this."""
+        return respond(await awaited(site.expiry.horizon(holder_of(request))))
+
+    @routes.get("", dependencies=[OBSERVERS_TOO])
     async def expiry() -> Response:
         """Find out for how long products and jobs are kept, and what has expired so far."""
         if isinstance(version := await awaited(site.operators.version(EXPIRY)), Answer):
             return respond(version)
         return with_version(respond(await awaited(site.expiry.status())), version)
 
-    @routes.put("")
+    @routes.put("", dependencies=[OBSERVERS_TOO])
     async def set_expiry(request: Request) -> Response:
         """Say for how long products and jobs are kept. What has expired never comes back, so try `dry_run` first."""
         with as_http_errors():

@@ -7,40 +7,56 @@ const [CREATED, CONFLICT] = [201, 409];
 /** There is no such order, or it is somebody else's. */
 const NOT_OWN = [403, 404];
 
-const lookUp = ({ view, key }) =>
-  get(`${COLLECTIONS[view]}/${segmentOf(key)}`).catch((error) => (NOT_OWN.includes(error.status) ? null : Promise.reject(error)));
+const viewOf = ({ schedule }) => (schedule ? "standing" : "order");
+const post = (request) => call(COLLECTIONS[viewOf(request)], SEND_WAIT_WALL_S, null, { method: "POST", body: request });
+const nullIf = (statuses) => (error) => (statuses.includes(error.status) ? null : Promise.reject(error));
+/** The order that has the request's name, on any terms. */
+const lookUp = (request) => get(`${COLLECTIONS[viewOf(request)]}/${segmentOf(request.key)}`).catch(nullIf(NOT_OWN));
 
 export class Placing {
-  /** The `view` and `key` of the last try, if that may have placed an order. */
-  #doubted = null;
+  /** The requests that may have placed an order, by their JSON. The name of each was free before it was first sent. */
+  #doubted = new Map();
 
   get isInDoubt() {
-    return this.#doubted !== null;
+    return this.#doubted.size > 0;
   }
 
-  /** Returns an `order`, its `view`, and who has placed it: `"this try"`, `"an earlier try"`, or `"another"`. */
-  place(request) {
+  /**
+   * Returns an `order`, its `view`, and who has placed it: `"this try"`, `"an earlier try"`, or `"another"`.
+   * `isNewName` says that the name is known to have been free when the form was opened.
+   */
+  place(request, isNewName) {
     return repeated([503], async () => {
-      const doubted = this.#doubted;
-      const earlier = doubted && (await lookUp(doubted));
-      if (earlier) return { order: earlier, view: doubted.view, by: "an earlier try" };
-      const [view, key] = [request.schedule ? "standing" : "order", request.key];
-      const isRepeat = doubted?.view === view && doubted.key === key;
-      // Only if the name was free before the first try can an order that is found later be that try's.
-      const old = !isRepeat && (await lookUp({ view, key }));
-      if (old) return { order: old, view, by: "another" };
-      this.#doubted = { view, key };
-      const otherwise = isRepeat ? "an earlier try" : "another";
-      try {
-        const answer = await call(COLLECTIONS[view], SEND_WAIT_WALL_S, null, { method: "POST", body: request });
-        if (answer.status !== CREATED) this.#doubted = doubted;
-        return { order: await answer.json(), view, by: answer.status === CREATED ? "this try" : otherwise };
-      } catch (error) {
-        if (error.status < 500) this.#doubted = doubted;
-        const order = error.status === CONFLICT && (await lookUp({ view, key }));
-        if (!order) throw error;
-        return { order, view, by: otherwise };
-      }
+      const earlier = await this.#placedEarlier();
+      if (earlier) return earlier;
+      const old = !isNewName && (await lookUp(request));
+      const { order, isNew } = old ? { order: old } : await this.#send(request);
+      if (isNew) return { order, view: viewOf(request), by: "this try" };
+      // An earlier try may have taken effect only just now.
+      return (await this.#placedEarlier()) ?? { order, view: viewOf(request), by: "another" };
     });
+  }
+
+  async #send(request) {
+    try {
+      const answer = await post(request);
+      return { order: await answer.json(), isNew: answer.status === CREATED };
+    } catch (error) {
+      if (!(error.status < 500)) this.#doubted.set(JSON.stringify(request), request);
+      const order = error.status === CONFLICT && (await lookUp(request));
+      if (!order) throw error;
+      return { order };
+    }
+  }
+
+  /** Only the site can tell whether an order is of a request. Sending that again places nothing while its name is taken. */
+  async #placedEarlier() {
+    for (const [text, request] of this.#doubted) {
+      if (!(await lookUp(request))) continue;
+      const answer = await post(request).catch(nullIf([CONFLICT]));
+      if (answer) return { order: await answer.json(), view: viewOf(request), by: "an earlier try" };
+      this.#doubted.delete(text);
+    }
+    return null;
   }
 }

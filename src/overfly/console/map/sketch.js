@@ -19,11 +19,11 @@ class Adapter extends terra.TerraDrawMapLibreGLAdapter {
     return { lng: lng - this.#meridianInView(), lat };
   }
 
-  /** Every shape passes through here on its way to the map. `render` gets only some. */
-  renderFrame(changes, ...more) {
+  /** Every shape passes through here on its way to the map, whether Terra Draw hands it over or has it read from its store. */
+  renderFrame(changes, ...styling) {
     const placed = (shapes) => shapes.map((it) => ({ ...it, geometry: withLongitudes(it.geometry, (lon) => lon + this.meridian) }));
     const { created, updated, unchanged } = changes;
-    super.renderFrame({ ...changes, created: placed(created), updated: placed(updated), unchanged: placed(unchanged) }, ...more);
+    super.renderFrame({ ...changes, created: placed(created), updated: placed(updated), unchanged: placed(unchanged) }, ...styling);
   }
 
   #meridianInView() {
@@ -59,14 +59,17 @@ export class Sketch {
     this.#adapter = new Adapter({ map, coordinatePrecision: 6 });
     this.#draw = new terra.TerraDraw({ adapter: this.#adapter, modes: modes() });
     this.#draw.start();
-    // Terra Draw ends a drag only if the map itself hears the button released.
-    map.getCanvas().addEventListener("pointerdown", ({ target, pointerId }) => target.setPointerCapture(pointerId));
     this.#draw.on("finish", (id) => {
       this.#finished.add(id);
       if (!["point", "select"].includes(this.tool)) this.#draw.setMode("select");
       changed();
     });
-    this.#draw.on("change", (ids, kind) => kind === "delete" && ids.filter((id) => this.#finished.delete(id)).length && changed());
+    this.#draw.on("change", (ids, kind, context) => {
+      const edited = ids.filter((id) => (kind === "delete" ? this.#finished.delete(id) : context?.target === "geometry" && this.#finished.has(id)));
+      if (edited.length) changed();
+    });
+    // Terra Draw hears only the map, and would not end a drag that is let go beside it.
+    map.getCanvas().addEventListener("pointerdown", ({ target, pointerId }) => target.setPointerCapture(pointerId));
   }
 
   get tool() {

@@ -40,6 +40,7 @@ from overfly.ground.records.schema import (
 )
 from overfly.model.calls.audit_log import AnyEntry, count_key, pool_count_key
 from overfly.model.calls.preconditions import Precondition, require, version_of
+from overfly.model.calls.principal import Principal
 from overfly.model.errors import Unavailable
 from overfly.model.events.jobs import Expired, ProductDeleted, RemovalAsked, check_of
 from overfly.model.future import Future, spawn
@@ -113,6 +114,12 @@ class Removals:
     async def status(self) -> ExpiryStatus:
         policy, head = await self._host.records.get_many([EXPIRY, HEAD])
         return ExpiryStatus(policy_of(policy), head_of(head).horizon)
+
+    async def horizon_for(self, who: Principal) -> Horizon:
+        """Return the horizon, with only those spared jobs that `who` may see."""
+        horizon = head_of(await self._host.records.get(HEAD)).horizon
+        records = await self._registry.records(sorted(horizon.spared))
+        return replace(horizon, spared=frozenset(it.key for it in records if it and who.may_see(it)))
 
     async def set_policy(
         self, policy: ExpiryPolicy, by: str, is_waiting: IsWaiting, precondition: Precondition

@@ -1,4 +1,4 @@
-"""Answers operators' calls about the policy by which products and jobs expire, at any site and without the leader."""
+"""Answers calls about when products and jobs expire, at any site and without the leader."""
 
 from dataclasses import dataclass
 
@@ -10,7 +10,7 @@ from overfly.ground.service.entry_points import answered
 from overfly.model.calls.preconditions import Precondition
 from overfly.model.calls.principal import Principal
 from overfly.model.errors import Outdated
-from overfly.model.jobs.expiry import ExpiryChange, ExpiryStatus
+from overfly.model.jobs.expiry import ExpiryChange, ExpiryStatus, Horizon
 from overfly.model.jobs.job import Answer
 
 
@@ -21,6 +21,10 @@ class ExpiryService:
     @answered
     async def status(self) -> ExpiryStatus:
         return await self._removals.status()
+
+    @answered
+    async def horizon(self, who: Principal) -> Horizon:
+        return await self._removals.horizon_for(who)
 
     @answered
     async def change(

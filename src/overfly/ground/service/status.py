@@ -9,7 +9,9 @@ from dataclasses import dataclass, field
 from typing import TypeVar
 
 from msgspec import json
+from msgspec.structs import replace
 
+from overfly.ground.estimation.fleet_state import FleetState
 from overfly.ground.monitoring.hosts import HostWatch
 from overfly.ground.monitoring.logbook import Logbook
 from overfly.ground.network.calls import Calls
@@ -42,7 +44,7 @@ class StatusService:
     _hosts: HostWatch
     _logbook: Logbook
     _why_not_ready: Callable[[], Awaitable[str | None]]
-    _down: Callable[[], tuple[str, ...] | None]
+    _state_if_leading: Callable[[], FleetState | None]
     _store_trouble: Callable[[], str | None]
     _status: Future[FleetStatus] = field(default_factory=Future)
     _asked_s: float = -math.inf
@@ -72,9 +74,10 @@ class StatusService:
             refusals, use = (
                 self._logbook.extract(now_s - span_s, now_s) for span_s in (REFUSALS_SPAN_S, USE_SPAN_S)
             )
-            told = SiteWord(
-                not_ready, self._down(), self._hosts.words(), refusals, use, self._store_trouble()
-            )
+            told = SiteWord(not_ready, None, self._hosts.words(), refusals, use, self._store_trouble())
+            if state := self._state_if_leading():
+                idle, is_too_slow = state.without_contacts(), state.is_too_slow
+                told = replace(told, down=state.unheard(), without_contacts=idle, is_too_slow=is_too_slow)
         self._calls.reply(request, Answer(200, body=json.encode(told)))
 
     def _reachable(self) -> list[str]:
@@ -93,21 +96,24 @@ class StatusService:
         unread = tuple(site for site in self._fleet.sites if site not in told)
         refusals = joined(now_s - REFUSALS_SPAN_S, now_s, [word.refusals for word in told.values()], unread)
         use = joined(now_s - USE_SPAN_S, now_s, [word.use for word in told.values()], unread)
+        down = next((set(word.down) for word in told.values() if word.down is not None), None)
         return FleetStatus(
             now_s,
             here,
             self._membership.leader,
-            self._host_statuses(list(told.values())),
+            self._host_statuses(list(told.values()), down),
             tuple(map(site_status, self._fleet.sites)),
             refusals.refusals,
             use.use,
             use.binds,
             unread,
+            None if down is None else tuple(it.name for it in self._fleet.stations if it.name in down),
+            tuple(sorted({station for word in told.values() for station in word.without_contacts})),
+            any(word.is_too_slow for word in told.values()),
         )
 
-    def _host_statuses(self, told: list[SiteWord]) -> tuple[HostStatus, ...]:
+    def _host_statuses(self, told: list[SiteWord], down: set[str] | None) -> tuple[HostStatus, ...]:
         all_words = [self._hosts.words(), *(word.hosts for word in told)]
-        down = next((set(word.down) for word in told if word.down is not None), None)
         statuses = []
         for name, nodes in self._hosts.nodes().items():
             heard = (words[name] for words in all_words if name in words)

@@ -39,6 +39,9 @@ class SiteWord(Struct, frozen=True):
     refusals: Extract
     use: Extract
     store_trouble: str | None = None
+    without_contacts: tuple[str, ...] = ()
+    is_too_slow: bool = False
+    """These two are as in `FleetStatus`, if it leads."""
 
 
 class HostStatus(Struct, frozen=True):
@@ -76,3 +79,26 @@ class FleetStatus(Struct, frozen=True):
     """The kind that has bound for longest, if that was for a tenth of the time or more."""
     unread_sites: tuple[str, ...]
     """The control sites that did not answer. `refusals` and `use` lack the times at which they led."""
+    stations_down: tuple[str, ...] | None = None
+    """The stations that the leader takes to be down. It is None if no leader answers."""
+    without_contacts: tuple[str, ...] = ()
+    """The stations that are up, though the leader finds that their contacts with satellites fail."""
+    is_too_slow: bool = False
+    """Whether the satellites' hosts are so slow that the leader admits no job for them."""
+
+
+class FleetTroubles(Struct, frozen=True):
+    """What the leader finds to keep the fleet from full service. It names nothing, so anybody may see it."""
+
+    stations_down: int | None
+    """It is None if no leader answers."""
+    stations_without_contacts: int
+    is_too_slow: bool
+
+
+def troubles_in(status: FleetStatus) -> FleetTroubles:
+    return FleetTroubles(
+        None if status.stations_down is None else len(status.stations_down),
+        len(status.without_contacts),
+        status.is_too_slow,
+    )

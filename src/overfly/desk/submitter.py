@@ -18,8 +18,8 @@ from overfly.desk.rounds import Round
 from overfly.desk.sizing import fitted
 from overfly.model.calls.principal import Principal
 from overfly.model.errors import Unavailable
-from overfly.model.jobs.job import ErrorBody, Job, JobRecord
-from overfly.orders.joining import joining_job
+from overfly.model.jobs.job import ErrorBody, Job, JobRecord, Outline
+from overfly.orders.joining import joining_job, missing_ground
 from overfly.orders.order import Order, Part
 from overfly.orders.parts import Cut
 from overfly.orders.recipes import job_over
@@ -77,7 +77,10 @@ class Submitter:
         """Play one round of tries at the waiting parts."""
         order, cuts = await fitted(self._desk, order.key)
         notes, must_rest = _Notes(self._desk, order.key), False
+        missing: Outline = ()
         if joined := order.joined:
+            if order.recipe == "change":  # No other picture says why a pixel has no data.
+                missing = await asyncio.to_thread(missing_ground, order, cuts)
             cuts.append(Cut(tuple(tile for cut in cuts for tile in cut.tiles), joined.bbox, joined.area_km2))
         tries = Round(cuts)
 
@@ -86,7 +89,7 @@ class Submitter:
             number, cut = part
             try:
                 is_worth_it = tries.is_worth_trying(cut)
-                answer = await self._submit_part(order, number, cut, notes) if is_worth_it else None
+                answer = await self._submit_part(order, number, cut, notes, missing) if is_worth_it else None
                 if isinstance(answer, ErrorBody):
                     tries.note(number, answer)
                 elif isinstance(answer, str):
@@ -131,7 +134,7 @@ class Submitter:
         return replace(who, is_expedited=True) if who and order.expedited_by else who
 
     async def _submit_part(
-        self, order: Order, number: int, cut: Cut, notes: _Notes
+        self, order: Order, number: int, cut: Cut, notes: _Notes, missing: Outline
     ) -> JobRecord | ErrorBody | str | None:
         """Return ground control's answer, or why the order cannot be submitted yet, or None for an unwanted part."""
 
@@ -151,7 +154,9 @@ class Submitter:
         if (part := self._wanted(order.key, number)) is None:
             return None
         if number == len(order.parts):
-            return await self._ground.submit(joining_job(replace(order, joined=part)), who, is_wanted)
+            return await self._ground.submit(
+                joining_job(replace(order, joined=part), missing), who, is_wanted
+            )
 
         def job_at(now: datetime) -> tuple[Job, float]:
             terms, fleet = progress.terms_of(order, part, now), self._ground.fleet

@@ -37,6 +37,8 @@ class Quality(IntEnum):
     """The difference has the colour of haze, and the paler scene does not state its cloud."""
     NO_LAST_LOOK = 8
     """Only in what is new: the pixel's last clear look may be in a product that is gone, or too far back."""
+    NO_PRODUCT = 9
+    """Only in a joined picture: the pixel was ordered, but its part has failed or was cancelled."""
 
 
 @checked_kernel

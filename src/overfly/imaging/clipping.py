@@ -14,7 +14,7 @@ from overfly.imaging.grid import Bounds, Grid, union, wrap_lon
 from overfly.imaging.raster import Layers, Raster, Shot, filled
 from overfly.imaging.rims import rim_of
 from overfly.imaging.warp import window_around, windows
-from overfly.model.jobs.job import beside
+from overfly.model.jobs.job import Outline, beside
 
 _Corners = list[tuple[float, float]]
 """A ring, as columns and rows."""
@@ -58,6 +58,13 @@ def wholly_ordered(grid: Grid, shot: Framed) -> NDArray[np.bool_]:
     inside = _filled(grid, shot)
     inside[rim_of(grid, [shot]).pixels] = False
     return inside
+
+
+def enclosed(grid: Grid, outline: Outline) -> NDArray[np.bool_]:
+    """Return which pixels of a north-up grid have their centres within an odd number of rings."""
+    corner, size = (grid.lon, grid.lat), (grid.lon_per_column, grid.lat_per_row)
+    rings = (np.array([(beside(lon, grid.lon), lat) for lon, lat in ring]) for ring in outline)
+    return _within(grid, [((ring - corner) / size).tolist() for ring in rings])
 
 
 def ordered_in_capture(capture: Raster) -> NDArray[np.bool_]:

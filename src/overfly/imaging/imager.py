@@ -37,7 +37,7 @@ from overfly.imaging.infrared import (
     with_lacking,
     without_stand_in,
 )
-from overfly.imaging.joining import join
+from overfly.imaging.joining import join, with_missing_noted
 from overfly.imaging.making import Making, making_after
 from overfly.imaging.operations import Context, mosaic, orthorectify
 from overfly.imaging.pixel_sizes import as_ordered_for, as_ordered_of, least_for_wanted
@@ -66,7 +66,8 @@ from overfly.model.errors import InputError, OverflyError, SceneUnreadable
 from overfly.model.fleets.fleet import Fleet, OpCost, Yield
 from overfly.model.future import Future
 from overfly.model.inputs.parameters import Parameters, Value, arguments_of
-from overfly.model.jobs.job import MOSAIC, ORTHORECTIFY
+from overfly.model.jobs.job import MOSAIC, ORTHORECTIFY, Outline
+from overfly.model.jobs.missing_ground import missing_in
 from overfly.model.messaging.previews import COLOURS, MOST_PIXELS, Picture
 from overfly.model.ports import PlugInCall
 from overfly.processes.limited import LimitedProcess, Limits, Misbehaved
@@ -237,7 +238,7 @@ class Imager:
 
     def _name_of(self, call: PlugInCall) -> str:
         """Return the operation with all of its parameters, so that other values give another lineage."""
-        arguments = self._arguments(call)
+        arguments = dict(call.parameters) if call.op == MOSAIC else self._arguments(call)
         return call.op + (msgspec.json.encode(arguments).decode() if arguments else "")
 
     def _apply(self, work: _Work, call: PlugInCall) -> bytes:
@@ -276,7 +277,8 @@ class Imager:
         if product and op == ORTHORECTIFY and isinstance(result, Raster) and _is_whole_tile(shots):
             tile = TileMaking(making, result.enlarged_from_deg)
             return self._output(result, lineage, product, tile=tile)
-        return self._output(result, lineage, product, sparse=sparse, making=making)
+        missing = missing_in(op, call.parameters)
+        return self._output(result, lineage, product, sparse=sparse, making=making, missing=missing)
 
     def _unlit(self, shots: Sequence[Shot]) -> frozenset[Shot]:
         """Where there is weather, only a capture in the dark has no note of its cloud."""
@@ -327,6 +329,7 @@ class Imager:
         sparse: bool = False,
         making: Making | None = None,
         tile: TileMaking | None = None,
+        missing: Outline = (),
     ) -> bytes:
         if isinstance(result, Detections):
             return write_collection(result, lineage) if product else encode(result, lineage)
@@ -347,6 +350,8 @@ class Imager:
         if not product:
             return encode(result, lineage, sparse=sparse, making=making)
         assert isinstance(result, Layers)
+        if missing:
+            result = with_missing_noted(result, missing)
         tags = self._earth.tags(result.grid, max(shot.time_s for shot in result.shots))
         tags |= {RASTER_TAG: "yes"} if is_raster and result.nodata else {}
         return write_cog(result, lineage, self._epoch, sparse=sparse, tags=tags, tile=tile)

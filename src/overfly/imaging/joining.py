@@ -7,13 +7,15 @@ from msgspec.structs import replace
 
 from overfly.imaging.camera import window_of
 from overfly.imaging.change_bands import Quality
+from overfly.imaging.clipping import enclosed
 from overfly.imaging.grid import MAX_EMPTY_PIXELS, Bounds, Grid, grid_of, union
 from overfly.imaging.infrared import unmeasured_in
 from overfly.imaging.operations import MOST_ENLARGED, Context, drawn_together
-from overfly.imaging.raster import Raster, Words, as_pixels, blank
+from overfly.imaging.raster import BANDS, QUALITY, Layers, Raster, Words, as_pixels, blank
 from overfly.imaging.stored import with_unmeasured
 from overfly.imaging.warp import paint
 from overfly.imaging.windows import infrared_gaps
+from overfly.model.jobs.job import Outline
 
 _MEASURED, _UNMEASURED = 1, 2
 _MOST_GROWTH = 2
@@ -34,6 +36,15 @@ def join(parts: Sequence[Raster], context: Context) -> Raster:
         return picture
     reasons = _copied(parts, (np.array(part.quality, np.uint32) for part in parts), grid)
     return replace(picture, quality=np.where(picture.has_data, Quality.COMPARED, reasons).astype(np.uint8))
+
+
+def with_missing_noted(picture: Layers, missing: Outline) -> Layers:
+    """Return a finished picture whose fifth band, if it has one, no longer calls the `missing` ground not ordered."""
+    if picture.bands[BANDS:] != (QUALITY,):
+        return picture
+    values = picture.values.copy()
+    values[enclosed(picture.grid, missing) & ~picture.has_data, BANDS] = Quality.NO_PRODUCT
+    return replace(picture, values=values)
 
 
 def _copied(parts: Sequence[Raster], marks: Iterable[Words], grid: Grid) -> Words:

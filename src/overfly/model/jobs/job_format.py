@@ -35,6 +35,7 @@ from overfly.model.jobs.job import (
     CAPTURE,
     CLOUD_MASK,
     DOWNLINK,
+    MOSAIC,
     ORTHORECTIFY,
     PRODUCT,
     IfCloudy,
@@ -45,6 +46,7 @@ from overfly.model.jobs.job import (
     Step,
     beside,
 )
+from overfly.model.jobs.missing_ground import as_parameters, missing_in
 from overfly.model.messaging.real_sizes import check_growth
 
 MAX_STEPS = 500
@@ -218,8 +220,12 @@ class _OperationJson(Table, frozen=True):
 
     It must be the one that the captures' sizes give. Without it, a small area gets finer pixels, so that it has 4,096.
     """
+    missing: Annotated[tuple[Ring, ...], Meta(description=_RINGS)] = ()
+    """For a mosaic that joins products of `change`: the ground that was ordered too, but has no product."""
 
     def __post_init__(self) -> None:
+        if sum(map(len, self.missing)) > MAX_OUTLINE_POSITIONS:
+            raise ValueError(f"`missing` has too many positions; simplify it to {MAX_OUTLINE_POSITIONS}")
         if len(set(self.inputs)) < len(self.inputs):
             source, _ = Counter(self.inputs).most_common(1)[0]
             raise ValueError(f"`inputs` repeats {shown(source)}; name it once")
@@ -235,6 +241,7 @@ def parse_job(raw: object, fleet: Fleet) -> Job:
     _check_sites(job, fleet)
     for step in job.product_steps:
         _check_product_step(job, step, fleet)
+    _check_missing(job)
     if job.product_steps:
         _check_readers_of_products(job, fleet)
     else:
@@ -427,6 +434,10 @@ def _parse_step(raw: object, place: str, fleet: Fleet | None) -> Step:
         fields["parameters"] = given = parameters_of(fields["parameters"], place)
         if fleet is not None and given:
             arguments_of(step.op, fleet.ops[step.op].parameters if step.op in fleet.ops else {}, given, place)
+    if missing := fields.pop("missing", None):
+        if step.op != MOSAIC or fields["parameters"]:
+            raise InputError(f"{place}: only a mosaic without `parameters` takes `missing`; remove that")
+        fields["parameters"] = as_parameters(missing)
     return Step(**fields)
 
 
@@ -460,6 +471,16 @@ def _check_product_step(job: Job, step: Step, fleet: Fleet) -> None:
         )
     if step.job == job.key:
         raise InputError(f"step {step.id!r}: `job` is this job's own key; name the job that makes the input")
+
+
+def _check_missing(job: Job) -> None:
+    for step in (it for it in job.steps if missing_in(it.op, it.parameters)):
+        is_join = all(job.step[it].op == PRODUCT and not job.step[it].outline for it in step.inputs)
+        if not is_join or step.pixel_m or step.id != job.product:
+            raise InputError(
+                f"step {step.id!r}: `missing` is only for a last step that joins whole products, without "
+                "`pixel_m`; remove it"
+            )
 
 
 def _check_readers_of_products(job: Job, fleet: Fleet) -> None:
@@ -561,7 +582,9 @@ def _step_to_json(step: Step) -> dict[str, object]:
     if step.op == PRODUCT:
         return {"id": step.id, "op": step.op, "job": step.job, **({"outline": rings} if rings else {})}
     if step.op != CAPTURE:
-        parameters = {"parameters": dict(step.parameters)} if step.parameters else {}
+        parameters: dict[str, object] = {"parameters": dict(step.parameters)} if step.parameters else {}
+        if missing := missing_in(step.op, step.parameters):
+            parameters = {"missing": [[[lon + 0.0, lat + 0.0] for lon, lat in ring] for ring in missing]}
         pixel = {"pixel_m": float(step.pixel_m)} if step.pixel_m else {}
         return {"id": step.id, "op": step.op, "inputs": list(step.inputs), **parameters, **pixel}
     names = (

@@ -20,11 +20,12 @@ from overfly.model.errors import InputError
 from overfly.model.jobs.job import ErrorBody, Job
 from overfly.model.jobs.job_format import MAX_OUTLINE_POSITIONS, job_for_any_fleet, job_to_json, parse_job
 from overfly.orders.areas import Tile
-from overfly.orders.joining import outline_around
+from overfly.orders.joining import joining_job, missing_ground, outline_around
 from overfly.orders.order import Order
 from overfly.orders.parts import cut_into_parts
 from overfly.orders.recipes import Terms, job_over
 from tests.desk.test_clerk import played
+from tests.desk.test_joins import order_of, row
 from tests.desk.world import EPOCH, World
 from tests.imaging.ordering import ANCHORAGE, BAY, product_of
 from tests.imaging.test_change import all_over, fleet_with
@@ -91,3 +92,15 @@ def test_only_a_join_takes_missing_ground(tmp_path: Path) -> None:
         next(step for step in raw["steps"] if step["op"] == op)["missing"] = [[[0, 0], [1, 0], [1, 1]]]
         with pytest.raises(InputError, match="`missing`"):
             parse_job(raw, fleet)
+
+
+def test_a_join_can_tell_a_failed_part_from_ground_that_was_not_ordered() -> None:
+    order = order_of("k", cuts := row(3), recipe="change")
+    first, second = (replace(part, status="delivered") for part in order.parts[::2])
+    whole = replace(order, parts=(first, second), joined=replace(first, job="joined"))
+    partial = replace(whole, parts=(first, second, replace(order.parts[1], status="failed")))
+    jobs = [
+        joining_job(it, missing_ground(it, its))
+        for it, its in ((whole, cuts[::2]), (partial, [*cuts[::2], cuts[1]]))
+    ]
+    assert jobs[0] != jobs[1]

@@ -6,9 +6,9 @@ from pathlib import Path
 import pytest
 
 from overfly.ground.network.calls import BUSY
+from overfly.ground.sequencer.admission.bound import Bound
 from overfly.ground.sequencer.booking.throttle import LEAST_BURST
 from overfly.model.calls.principal import FIRST_OPERATOR
-from overfly.model.timeouts import ROUND_WALL_S
 from overfly.simulation.machine import Machine
 from tests.simulation.stage import Stage, chain
 from tests.simulation.test_quotas import Services
@@ -62,19 +62,13 @@ def test_the_bound_lets_in_a_job_whose_window_opens_the_next_day(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     def code_of(job: Json) -> int:
+        stage.run(60)  # A site without credits passes on only one try in each round.
         return stage.submit(FIRST_OPERATOR, [job])[0].code
 
-    monkeypatch.setattr(Machine, "is_in_cluster", True)
     stage, later = Services(tmp_path, "dense"), chain("later", size_mb=10, start="when_possible")
     later["steps"][0] |= {"window": ["2027-01-05T06:00:00Z", "2027-01-06T06:00:00Z"]}
-    stall(stage, satellites(stage), 20, 60, 8)
-    stage.run(1200)
-    codes = [code_of(chain(f"now-{number}", size_mb=10, lon=10 * number)) for number in range(12)]
-    assert codes[-1] == 503
-    stage.run(
-        ROUND_WALL_S * stage.world.machines[stage.leader()].speed
-    )  # Until then, its site passes no try on.
-    assert code_of(later) == 201
+    monkeypatch.setattr(Bound, "most", 0)
+    assert (code_of(chain("now", start="when_possible")), code_of(later)) == (503, 201)
 
 
 def test_a_job_that_a_slow_fleet_has_long_turned_away_is_refused_for_that_reason(tmp_path: Path) -> None:

@@ -8,7 +8,7 @@ from overfly.ground.products.sweep import SWEEP_S
 from overfly.ground.products.tenancy import LOOK_WALL_S, RENEW_WALL_S, SETTLE_WALL_S
 from overfly.model.calls.principal import FIRST_OPERATOR
 from overfly.model.errors import Unavailable
-from overfly.model.future import Future
+from overfly.model.future import Future, spawn
 from overfly.model.ports import PRODUCTS
 from overfly.model.timeouts import CALL_WALL_S, HUNG_WALL_S
 from overfly.simulation.object_store import SimulatedObjectStore
@@ -242,11 +242,8 @@ def test_an_object_without_an_owner_that_two_fleets_have_stored_outlasts_ones_de
     assert answers(one) == {product}
 
 
-def test_descriptions_that_nobody_waits_for_do_not_flood_the_store(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr("overfly.ground.products.descriptions._KEPT", 0)
-    until_moved(stage := staged(tmp_path))
+def held_reads(stage: Stage, monkeypatch: pytest.MonkeyPatch) -> list[Future[bytes | None]]:
+    """Leave each read of a product from the store unanswered. Return the list that they go to."""
     plain, reads = SimulatedObjectStore.get, list[Future[bytes | None]]()
 
     def get(store: SimulatedObjectStore, name: str) -> Future[bytes | None]:
@@ -256,10 +253,30 @@ def test_descriptions_that_nobody_waits_for_do_not_flood_the_store(
         return reads[-1]
 
     monkeypatch.setattr(SimulatedObjectStore, "get", get)
-    service = core(stage).service
+    return reads
+
+
+def test_the_tries_of_a_slow_download_share_one_read(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    product = until_moved(stage := staged(tmp_path))
+    reads, service = held_reads(stage, monkeypatch), core(stage).service
+    record = stage.ask(stage.leader(), "status", "a").record
+    tries = [spawn(service.part(record, 0)) for _ in range(5)]
+    stage.run(CALL_WALL_S * stage.world.timeline.speed)
+    [read] = reads
+    read.resolve(product)
+    stage.run(10)
+    assert [one.result() for one in tries] == [product] * 5
+
+
+def test_descriptions_that_nobody_waits_for_do_not_flood_the_store(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("overfly.ground.products.descriptions._KEPT", 0)
+    until_moved(stage := staged(tmp_path))
+    reads, service = held_reads(stage, monkeypatch), core(stage).service
     asked = [service.describe("a", FIRST_OPERATOR) for _ in range(20)]
     stage.run(2 * CALL_WALL_S * stage.world.timeline.speed)
-    assert len(reads) == 2
+    assert len(reads) == 1  # The two that have a place are of one product.
     assert [answer.result().code for answer in asked if answer.done] == [503] * 18
     [data] = stage.world.bucket.objects.values()
     monkeypatch.undo()

@@ -51,6 +51,7 @@ class Uploads:
     """How much this site has read from the store in order to verify it."""
     may_have_some_elsewhere: bool = True
     """Set whenever a receipt may name another store than this site's own."""
+    _reading: dict[tuple[str, str], Future[bytes | None]] = field(default_factory=dict)
     _finding: dict[tuple[str, str], Future[bool]] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
@@ -152,11 +153,21 @@ class Uploads:
         if (receipt := self._receipt(key, delivery)) is None or not (store := self._stores.at(receipt.url)):
             return None
         try:
-            data = await store.get(name_of(receipt.owner, key, delivery, index))
+            data = await self._get_once(store, name_of(receipt.owner, key, delivery, index))
         except Unavailable:
             self._note_unanswered(key, delivery)
             raise
         return data if data is not None and _digest_of(data) == receipt.digests[index] else None
+
+    def _get_once(self, store: ObjectStore, name: str) -> Future[bytes | None]:
+        """Share a read that is under way. It outlasts a client who gives up, and that client's next try joins it."""
+        if (reading := self._reading.get(place := (store.url, name))) is None:
+            reading = self._reading[place] = store.get(name)
+            reading.when_done(lambda: self._forget_read(place))
+        return reading
+
+    def _forget_read(self, place: tuple[str, str]) -> None:
+        del self._reading[place]
 
     async def _find_for_all(self, key: str, delivery: Delivery) -> None:
         name = key, delivery.sha256

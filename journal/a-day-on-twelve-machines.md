@@ -139,3 +139,4 @@ Three things stand out, and none is proved to be the cause.
   The leader made 61 repairs in the last hour, for over 200 jobs, and a job that was then delivered had needed 14 attempts at most of its steps.
 
 The leader's earlier events had gone to the archive, which we did not fetch. So this run does not show when the bound began, or why those plans broke.
+[A later run](the-collapse-at-the-peak.md) found the cause.

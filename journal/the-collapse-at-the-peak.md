@@ -5,7 +5,7 @@
 [On twelve machines](a-day-on-twelve-machines.md#the-same-day-with-a-bound), Kestrel at speed 40 collapsed at the day's peak with no fault, and the run's events were not kept.
 What are the extra pieces that the satellites store, what breaks the plans, and when does the bound begin? One machine cannot say, since its hosts share one disk and one set of cores.
 
-The machines, distances, churn and jobs were those of that page, with counters added to every process. Each figure is from one run, and all four runs had the same machines.
+The machines, distances, churn and jobs were those of that page, with counters added to every process. Each figure is from one run, and all runs had the same machines.
 They were virtual, and traffic between them took their own cores. By chrony's logs the clocks were within 1.6 ms of each other.
 
 ## The answer
@@ -74,9 +74,12 @@ The new code played all 9,000 jobs once, with [the same four faults](a-day-on-tw
 |---|--:|--:|--:|--:|
 | the aim | | at most 180 | 0 | under 180 |
 | release 0.4.0, on other machines and another map | 2,671 | 5,051 | 1,278 | infinite |
-| now | 8,905 | 95 | 0 | 83.2 |
+| now | 8,905 | 95 | 0 | 88.9 |
 
-CHECK
+Three jobs were late. The lag stayed at 3 s or less, no satellite was slow, and there was a bound only for about an hour after all sites had lost power.
+
+**The check did not hold.** Promises 1 to 4 did, but six jobs were set back though no fault had touched them: four by a missed access window, and two by a broken plan. We did not find out why.
+It also counts one saved output as lost, which it does not hold against promise 2.
 
 ### The main job
 

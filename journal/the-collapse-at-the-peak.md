@@ -78,7 +78,7 @@ The new code played all 9,000 jobs once, with [the same four faults](a-day-on-tw
 
 Three jobs were late. The lag stayed at 3 s or less, no satellite was slow, and there was a bound only for about an hour after all sites had lost power.
 
-**The check did not hold.** Promises 1 to 4 did, but six jobs were set back though no fault had touched them: four by a missed access window, and two by a broken plan. We did not find out why.
+**The check did not hold.** Promises 1 to 4 did, but six jobs were set back though no fault had touched them: four by a missed access window, and two by a broken plan. Of three such windows that we read, two were missed after a row of captures. Their delays may have added up to more than the guard of 3 s, and less than the 5 s of an overrun.
 It also counts one saved output as lost, which it does not hold against promise 2.
 
 ### The main job

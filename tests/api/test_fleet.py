@@ -3,6 +3,7 @@
 import asyncio
 import json
 from collections.abc import Callable
+from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
 import pytest
@@ -11,6 +12,7 @@ from fastapi import Response
 from overfly.api.guards.right_clock import BY_LINK, with_right_clock
 from overfly.api.operations.fleet import fleet_routes
 from overfly.model.calls.principal import FIRST_OPERATOR
+from tests.simulation.stage import Stage, chain
 from tests.simulation.test_clocks import Skewed, stage
 
 __all__ = ["stage"]
@@ -99,3 +101,22 @@ def test_a_site_tells_the_time_only_while_most_sites_are_heard_to_agree(
     stage.clocks.ahead_s[site] = ahead_s
     stage.run(30)
     assert asyncio.run(route(stage, site, "/v1/fleet/clock")()).status_code == (503 if ahead_s else 200)
+
+
+def test_an_analyst_s_console_can_tell_that_a_plain_station_is_down(tmp_path: Path) -> None:
+    async def stations_down() -> int:
+        routes = fleet_routes(stage.world.machines[stage.leader()].core, None).routes
+        [troubles] = (route for route in routes if route.path == "/v1/fleet/troubles")
+        assert not troubles.dependencies  # So any token may ask.
+        asked = asyncio.create_task(troubles.endpoint())
+        while not asked.done():
+            await asyncio.sleep(0)
+            stage.run(1)
+        return json.loads(asked.result().body)["stations_down"]
+
+    stage = Stage(tmp_path, chain())
+    stage.until("delivered")
+    assert asyncio.run(stations_down()) == 0
+    stage.strike("dropout", next(it.name for it in stage.world.fleet.stations if not it.control))
+    stage.run(1800)
+    assert asyncio.run(stations_down()) == 1

@@ -2,7 +2,8 @@
 
 from pathlib import Path
 
-from tests.audit.records import WORKER, Draft
+from overfly.audit.verdict import Rule
+from tests.audit.records import CAMERA, SPARE, WORKER, Draft
 from tests.known_issues.marks import known_issue_with_control, promised
 
 
@@ -17,3 +18,13 @@ def test_a_paused_sender_has_no_airtime(tmp_path: Path, is_triggered: bool) -> N
     verdict = draft.verdict()
     with promised():
         assert not verdict.ok
+
+
+@known_issue_with_control("the greatest lead of any clock is allowed between all holders, for the whole run")
+def test_the_clock_of_a_bystander_excuses_no_early_release(tmp_path: Path, is_triggered: bool) -> None:
+    """The camera lets go of its capture 10 s before that is no longer needed, and leaves one holder."""
+    (draft := Draft(tmp_path)).event("released", node=CAMERA)["t"] = 310
+    draft.log(340, "gamma", "clock_ahead", peer=SPARE, lead_s=9 if is_triggered else 1)
+    verdict = draft.verdict()
+    with promised():
+        assert Rule.TWO_HOLDERS in verdict.counts

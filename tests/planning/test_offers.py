@@ -46,19 +46,19 @@ def test_a_large_job_is_offered_the_time_to_leave_the_last_overflights_to_small_
 
 
 @pytest.mark.parametrize(
-    ("hours", "job", "schedules"),
-    [(25, tiled("late", 4), 1), (8.5, LARGE, 0)],
+    ("hours", "job", "schedules", "most"),
+    [(25, tiled("late", 4), 1, 7), (8.5, LARGE, 0, 5)],
     ids=["searched", "turned away"],
 )
 def test_an_offer_takes_at_most_one_schedule_besides_those_of_its_plan(
-    monkeypatch: pytest.MonkeyPatch, hours: float, job: Job, schedules: int
+    monkeypatch: pytest.MonkeyPatch, hours: float, job: Job, schedules: int, most: int
 ) -> None:
     bench, place, tried = crowded(hours), BranchPlacer.place, list[object]()
     monkeypatch.setattr(BranchPlacer, "place", lambda *given: tried.append(given) or place(*given))
     offer_s = bench.planner.with_offer(request_for(job), Refusal(Obstacle.CAMERAS)).earliest_deadline_s
     assert offer_s and (for_offer := len(tried))
     bench.admit(replace(job, deadline_s=offer_s))
-    assert for_offer == schedules + (len(tried) - for_offer)
+    assert for_offer == schedules + (len(tried) - for_offer) <= most
 
 
 @pytest.mark.parametrize(

@@ -43,3 +43,15 @@ def test_clients_that_start_a_few_seconds_late_fail_no_check(
     problems = stage.judge().problems
     assert all(problem.startswith(Rule.CLIENTS) for problem in problems)
     assert problems == []
+
+
+def test_clients_that_start_an_hour_late_have_not_played_the_workload(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    start, held = Analysts.start, list[Analysts]()
+    monkeypatch.setattr(Analysts, "start", lambda analysts: held.append(analysts))
+    stage = Stage(tmp_path, chain())
+    stage.run(SUBMITTED_S + 3600)
+    start(*held)
+    stage.until("delivered")
+    assert any(problem.startswith(Rule.CLIENTS) for problem in stage.judge().problems)

@@ -130,8 +130,13 @@ class Invariants:
     def _watch_store(self, machine: Machine) -> None:
         store = machine.core.store
         held = [*(held for job in store.jobs for held in store.of_job(job)), *store.aside()]
-        labels = (*machine.disk.labels(PIECES), *machine.disk.labels(RELABELLED))
-        rows = {key: pieces_in(label) for key, label in labels}  # A later label stands for its row's own.
+        rows = {key: pieces_in(label) for key, label in machine.disk.labels(PIECES)}
+        for key, label in machine.disk.labels(RELABELLED):
+            later, own = pieces_in(label), [h.piece for h in rows.get(key, ())]
+            if all(h.piece in own for h in later):
+                rows[key] = later
+            else:
+                self._flag("store", f"{machine.name} has a later label for a piece that is not in its row")
         written = Counter((key, h.piece.output, h.piece.index, h.in_pack) for key in rows for h in rows[key])
         indexed = Counter((h.key, h.piece.output, h.piece.index, h.in_pack) for h in held)
         if indexed != written or not all(rows.values()):

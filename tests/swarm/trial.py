@@ -14,6 +14,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from overfly.audit.check import check
+from overfly.audit.events import read_calls
 from overfly.ground.records.schema import LEADER, LIVE, decode_live
 from overfly.model.fleets.almanac import FleetVersion
 from overfly.model.fleets.variation import EXACT, Variation
@@ -347,3 +348,12 @@ class SignedTrial(Trial):
     """Its nodes have keys as real ones do, and so keep the rules against replays."""
 
     ground_key = bytes(range(32))
+
+    def judge(self) -> Outcome:
+        """A seed has no other clients, so it is held to what the check no longer can: somebody asked for each job."""
+        outcome, folder = super().judge(), self._simulation.record.folder
+        asked = {call.key for path in folder.glob("*history.jsonl") for call in read_calls(path)}
+        asked.update(event["job"] for event in self.events if event["event"] == "desk_asks")
+        unasked = {event["job"] for event in self.events if event["event"] == "booked"} - asked
+        problems = [f"clients: job {key} was booked, but nobody asked for it" for key in sorted(unasked)]
+        return Outcome(outcome.problems + problems, outcome.figures)

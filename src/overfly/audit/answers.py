@@ -130,7 +130,9 @@ def _check_submitted(audit: Audit, log: JobLog) -> None:
         audit.flag(Rule.CLIENTS, f"job {log.key}: in the workload at {at_s:.1f} s, but never submitted")
         return
     sent_s = log.submits[0].sent
-    if not at_s - SKEW_S <= sent_s <= at_s + log.submits[0].lag_s + audit.allowed_delay_s(at_s, sent_s):
+    # Clients that are further behind than this have played another workload.
+    lag_s = min(log.submits[0].lag_s, audit.tolerance.recovery_s)
+    if not at_s - SKEW_S <= sent_s <= at_s + lag_s + audit.allowed_delay_s(at_s, sent_s):
         audit.flag(
             Rule.CLIENTS, f"job {log.key}: in the workload at {at_s:.1f} s, but sent at {sent_s:.1f} s"
         )

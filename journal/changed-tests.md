@@ -169,3 +169,34 @@ A second review (model-run) read the last fixes.
 
 `test_a_station_hails_a_satellite_without_crosslinks_that_has_moved_unheard` failed once, at a load of over 100 on 32 cores. The launcher stood still for three seconds right after it wrote a fault's event, probably on the disk, so three jobs were sent late.
 The check allows that only beside a node's overrun, and the nodes were idle. All promises held. The launcher should state its own lag, which is a known issue. The test is unchanged.
+
+## After `b80540a9`
+
+A review (model-run) read every test, helper and rule of the check that changed after `b80540a9`. A mutation is a bug that was put into the source to see a test fail.
+The expected failures that are not named here went as the same tests, and the other changes are as strict or stricter. Those were only read.
+
+| test or rule | verdict | rests on |
+|---|---|---|
+| the swarm's invariant on later labels | **Looser, and mended.** A later label stood for a row that had gone. It now counts only for pieces that its row has. | a doctored disk |
+| the clients' own lag | **Looser, and mended.** Any lag was excused, even an hour. It now counts only up to the time for a restart. | a mutation |
+| the jobs of other clients | **Looser.** The check believes the leader that somebody submitted or cancelled such a job. The swarm's seeds again flag a job that none of their clients asked for. | a staged job |
+| measured clocks | **Looser, and an expected failure.** The greatest lead counts between all holders for the whole run, so a bystander's clock excuses a release that is 10 s early. | a doctored record |
+| `audit/test_clocks.py` | Not the same test, since its record now states the lead. The old record, which states none, is still reported as a lost copy. | reading |
+| a partition's unlisted side, and a holder that is killed in a lag | Both excuse more, but only for a fault that the record states. Each has cases that must fail. | reading |
+| the schedules for an offer | **Looser.** The limits of 1 and 0 left out the offered plan, however costly. An offer now takes 7 and 5, and the test holds those. The old limits cannot hold for an offer that is planned. | a mutation |
+| the late job's room under a new leader | Its job grew from 3,200 to 3,500 MB. It still fails if no job is displaced, and the old size has its own test. | a mutation |
+| the capture that has outgrown its slot | Its set-up switches a fix off. It still fails if the capture does not give way. | a mutation |
+| the bound and tomorrow's job; the flood of descriptions | The first sets the bound by hand, and the second counts one read for two. Each still fails without its fix. | mutations |
+| the seeds of the moved source and of the outage 96 s ahead | Keys have changed what every seed plays, but both still fail without their fixes. | mutations |
+| the other six seeds of `test_seeds.py` | They were dropped, and did not go as the same tests. All pass, which may be drift. The cause of 4400372 was never traced. | playing them |
+| fleets that no host can carry | Not the same test. `up`, `run` and `cluster init` refuse the same files, but `load_fleet` does not, and a folder that has such a fleet still starts. | reading |
+| an analyst learns that a plain station is down | Its successors called no route. The old scenario is back, and asks the new route. | reading |
+| what is new after a removal; a killed stand-in | Each expected the bug, and now expects the fix as exactly. | reading |
+
+Two rules were widened earlier, and were only read.
+
+- **A source may live until its last reader's deadline.** That is what the [promises](../docs/promises.md) now say, and it is later than what release 0.4.0 promised.
+  The rule also counts a reader that was admitted only after the source should have been given up, so it can pass that broken promise.
+  An older gap is wider: the check flags a job that never ends, but none for ending more than four hours late.
+- **A host's fault counts from its declared `struck`.** That may be up to a minute of wall time before `from`, which is two mission hours at speed 120, and nothing in the record confirms it.
+  So a `struck` that is too early can excuse a late job that the fault never touched. One that is taken just before the stop excuses only what happened while the host was being stopped.

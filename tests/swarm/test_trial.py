@@ -17,7 +17,7 @@ from overfly.workloads.faults import Fault
 from overfly.workloads.workload import Submission
 from tests.new_orbits import Shift
 from tests.simulation.stage import SUBMITTED_S, Stage, chain
-from tests.swarm.trial import Trial
+from tests.swarm.trial import Trial, without_announced_outages
 
 
 @pytest.mark.parametrize("is_logged", [True, False])
@@ -70,3 +70,14 @@ def test_a_leaving_node_that_is_gone_for_good_is_given_up_and_must_then_retire(
     assert was_given_up(Audit(record), "3") == is_heeded
     record.faults = []
     assert not was_given_up(Audit(record), "3"), "a node that can be reached must be drained"
+
+
+def test_only_a_job_that_has_been_moved_for_an_outage_may_be_improved_in_a_calm_run() -> None:
+    def replanned(t: float, job: str, cause: str, node: str = "s-000") -> dict[str, object]:
+        return {"t": t, "event": "replanned", "job": job, "cause": cause, "about": [node]}
+
+    early = [replanned(1, "a", "outage"), replanned(2, "a", "improved")]
+    allowed = [replanned(11, "a", "outage"), replanned(12, "a", "improved")]
+    others = [replanned(13, "b", "improved"), replanned(14, "a", "improved", "s-001")]
+    others.append(replanned(15, "a", "plan_broken"))
+    assert list(without_announced_outages(early + allowed + others, 10)) == early + others

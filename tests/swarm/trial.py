@@ -70,6 +70,16 @@ def without_cloud(events: Iterable[Event]) -> Iterator[Event]:
             yield event
 
 
+def without_announced_outages(events: Iterable[Event], first_s: float) -> Iterator[Event]:
+    """Leave out the plans that keep clear of an announced outage, and those that improve on such a plan."""
+    avoided: dict[str, list[str]] = {}
+    for event in events:
+        if event.get("cause") == "outage" and event["t"] >= first_s:
+            avoided[event["job"]] = event["about"]
+        elif event.get("cause") != "improved" or event["about"] != avoided.get(event["job"]):
+            yield event
+
+
 def without_denials(events: Sequence[Event], first_s: float) -> Iterator[Event]:
     """Yield the events before the first denial, and those about some job that had no denied pass."""
     touched = {job for event in events if event.get("kind") == "pass_denied" for job in event["jobs"]}
@@ -263,7 +273,7 @@ class Trial:
             # A shard that a trial has made slow must say so. That may still set no job back.
             failures = (event for event in failures if not event.get("in_shard"))
             announced_s = min(self.announced_s, default=math.inf)
-            failures = (it for it in failures if it.get("cause") != "outage" or it["t"] < announced_s)
+            failures = without_announced_outages(failures, announced_s)
             failures = without_denials(list(failures), denied_s[0]) if denied_s else failures
             failures = without_new_orbits(list(failures), self._shifts) if self._shifts else failures
             problems += [

@@ -80,6 +80,8 @@ class Unit:
         """The latest step that took longer than was booked, until the unit has caught up with its slots."""
         self._lag_s = 0.0
         """How far the unit is behind its slots because its host was slow to end tasks."""
+        self._freed_s = -math.inf
+        """When its latest task ended."""
 
     @property
     def running(self) -> Execution | None:
@@ -250,6 +252,9 @@ class Unit:
         self.advance()
         if self.pending.get(output) is not task:
             return
+        if task.target and self._freed_s > task.start_s and not was_told_late:
+            # A capture's window may leave less time than the lag that counts as an overrun by itself.
+            log_overrun(self._host.log, self._host.name, self._lag_s, [output.job], "tasks")
         if not self._order.is_behind(output):
             self._work.overdue(task, was_told_late=was_told_late)
         elif not self._report_if_missing(task, self._order.expected_ends_s()[output]):
@@ -309,6 +314,7 @@ class Unit:
             else:
                 self._await_plug_in(execution, step.plug_in, finish)
             self._note_lag(execution, lag_s + ending.worked_s, execution.task.end_s)
+            self._freed_s = self._host.now()
             self.advance()
             if self._order.is_behind(execution.task.output):
                 self._report_if_missing(execution.task, self._host.now())

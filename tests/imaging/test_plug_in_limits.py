@@ -14,6 +14,7 @@ import pytest
 from msgspec.structs import replace
 
 from overfly.aio.bridge import awaited
+from overfly.imaging import plug_ins
 from overfly.imaging.imager import Imager, check_ops
 from overfly.imaging.registry import installed_plug_ins
 from overfly.model.errors import InputError, OverflyError
@@ -179,3 +180,16 @@ def test_faults_of_the_callers_process_group_reach_the_programs_of_its_plug_in(
     caller.wait()
     assert program in children
     eventually(lambda: not survivors(children))
+
+
+@pytest.mark.parametrize("op", ["sleeps"], indirect=True)
+@pytest.mark.parametrize(("captures", "limit_s"), [(1, 1), (2, 2)])
+def test_a_detectors_default_time_counts_the_finds_of_each_capture(
+    op: str, monkeypatch: pytest.MonkeyPatch, captures: int, limit_s: int
+) -> None:
+    monkeypatch.setattr(plug_ins, "TIME_S", 0)
+    monkeypatch.setattr(plug_ins, "TIME_S_PER_MB", 1 / 64)
+    fleet = replace(fleet_with(), ops={op: OpCost(40, 0.01, yields="detections", finds_mb=64)})
+    inputs = [capture(FARMLAND[0] + number, FARMLAND[1]) for number in range(captures)]
+    with pytest.raises(OverflyError, match=rf"did not finish within {limit_s}(\.0\d*)? s"):
+        Imager(fleet).compute(op, inputs, 30, product=False)

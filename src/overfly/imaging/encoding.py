@@ -23,7 +23,7 @@ from numpy.typing import NDArray
 
 from overfly.imaging.grid import Bounds, Grid
 from overfly.imaging.making import Making
-from overfly.imaging.products_read import is_product, making_of_product, read_product
+from overfly.imaging.products_read import is_product, making_of_product, read_product, shots_of_product
 from overfly.imaging.raster import (
     BANDS,
     NEAR_INFRARED,
@@ -136,6 +136,11 @@ def decode(data: bytes) -> Result:
 def is_capture(data: bytes) -> bool:
     """Return whether an output is straight from the camera, which is the only kind without a lineage."""
     return not (is_product(data) or _read_header(data[4 : _header_end(data)]).lineage)
+
+
+def shots_in(data: bytes) -> tuple[Shot, ...]:
+    """Return the captures that an output was made from, without decoding its pixels or features."""
+    return shots_of_product(data) if is_product(data) else _read_header(data[4 : _header_end(data)]).shots
 
 
 def making_of(data: bytes) -> Making | None:

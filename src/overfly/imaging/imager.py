@@ -15,6 +15,7 @@ Built-in operations run in the caller's process. A plug-in is imported and run o
 import faulthandler
 import operator
 from collections.abc import Callable, Collection, Sequence
+from contextlib import suppress
 from functools import cache, partial
 from typing import Any, cast
 
@@ -26,7 +27,7 @@ from overfly.imaging.camera import Earth, photograph, window_of
 from overfly.imaging.clipping import clipped, cropped_to_wanted, wholly_ordered
 from overfly.imaging.clouds import cloud_percent, data_share, masked_of_wanted
 from overfly.imaging.cog import write_cog
-from overfly.imaging.encoding import decode, encode, is_capture, lineage_of, making_of
+from overfly.imaging.encoding import decode, encode, is_capture, lineage_of, making_of, shots_in
 from overfly.imaging.extent import extent_of
 from overfly.imaging.feature_collection import write_collection
 from overfly.imaging.grid import LONGEST_DEG_M, Grid, grid_over, union
@@ -69,6 +70,7 @@ from overfly.model.inputs.parameters import Parameters, Value, arguments_of
 from overfly.model.jobs.job import MOSAIC, ORTHORECTIFY, Outline
 from overfly.model.jobs.missing_ground import missing_in
 from overfly.model.messaging.previews import COLOURS, MOST_PIXELS, Picture
+from overfly.model.messaging.real_sizes import finds_bytes
 from overfly.model.ports import PlugInCall
 from overfly.processes.limited import LimitedProcess, Limits, Misbehaved
 from overfly.processes.memory import growing_by_at_most
@@ -226,7 +228,10 @@ class Imager:
             return as_ordered_of(call.op, plain, context)
 
         work = partial(run, partial(self._apply, run_plug_in, call))
-        return PlugInProcess(call.op, work, limits_of(cost, input_bytes + self._pixels(call.size_mb) * BANDS))
+        output_bytes = self._pixels(call.size_mb) * BANDS
+        if cost.yields == "detections":
+            output_bytes = max(output_bytes, finds_bytes(cost) * _count_of_shots(call.inputs))
+        return PlugInProcess(call.op, work, limits_of(cost, input_bytes + output_bytes))
 
     def as_product(self, output: bytes) -> bytes:
         """Return the GeoTIFF or GeoJSON of a step's output."""
@@ -463,6 +468,14 @@ def _averaging_of(fleet: Fleet) -> Callable[[Raster, Grid], Words] | None:
 
 def _shots_of(results: Sequence[Result]) -> tuple[Shot, ...]:
     return tuple(dict.fromkeys([shot for result in results for shot in result.shots]))
+
+
+def _count_of_shots(inputs: Sequence[bytes]) -> int:
+    shots = set[Shot]()
+    for data in inputs:
+        with suppress(Exception):  # Any holder may have changed an input. The step itself then says so.
+            shots.update(shots_in(data))
+    return len(shots)
 
 
 def _is_whole_tile(shots: Sequence[Shot]) -> bool:

@@ -16,7 +16,7 @@ from overfly.imaging.feature_collection import START, read_features
 from overfly.imaging.grid import Grid
 from overfly.imaging.making import Making
 from overfly.imaging.provenance import Provenance
-from overfly.imaging.raster import BANDS, QUALITY, Band, Detections, Layers, Raster, Result
+from overfly.imaging.raster import BANDS, QUALITY, Band, Detections, Layers, Raster, Result, Shot
 from overfly.imaging.stored import RASTER_TAG, as_raster
 from overfly.model import codec
 from overfly.model.errors import OverflyError
@@ -61,6 +61,10 @@ def making_of_product(data: bytes) -> Making | None:
     """Return how the output of a `product` step was made, if it is a rectified tile."""
     tile = _taken(data)[2].tile
     return tile.making if tile else None
+
+
+def shots_of_product(data: bytes) -> tuple[Shot, ...]:
+    return _taken(data)[2].shots
 
 
 def content_bytes(data: bytes) -> int:

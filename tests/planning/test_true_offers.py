@@ -12,6 +12,7 @@ from overfly.model.jobs.plan import Plan
 from overfly.model.jobs.refusals import Refusal
 from overfly.orders.areas import Tile
 from overfly.orders.recipes import Terms, job_over
+from overfly.planning.moves import Proposer
 from tests.fleets import EXAMPLES
 from tests.planning.bench import Bench
 from tests.planning.test_offers import request_for
@@ -42,3 +43,19 @@ def test_an_offer_that_is_taken_at_once_is_admitted(is_triggered: bool) -> None:
         if is_triggered:
             planner.ledger.apply([answer.reservations])
     assert offers >= 5
+
+
+def test_a_job_that_finds_the_stores_full_is_offered_a_deadline_with_which_it_is_put_off() -> None:
+    fleet = load_fleet(EXAMPLES / "tutorial.toml")
+    proposer, draw = Proposer(fleet, ContactPlan(fleet)), random.Random(2)
+    for number in range(90):
+        lat, lon = 37 + draw.random(), 23 + draw.random()
+        tiles = [Tile(lat + 0.18 * (tile // 3), lon + 0.2 * (tile % 3)) for tile in range(9)]
+        terms = Terms(key=f"j{number}", min_sun_elevation_deg=None, tile_mb=3000, deadline_s=3 * 3600)
+        answer = proposer.propose(request_for(job := job_over(tiles, "mosaic", terms)))
+        if answer.plan is None:
+            break
+        proposer.ledger.apply([answer.plan.reservations])
+    assert answer.refusal and answer.refusal.is_for_room
+    assert (offer_s := answer.refusal.earliest_deadline_s) and offer_s <= fleet.policy.patience.deadline_s
+    assert proposer.propose(request_for(replace(job, deadline_s=offer_s))).plan

@@ -108,6 +108,7 @@ class Proposer:
         answer = self._plan(request)
         if isinstance(answer, Refusal) and request.progress is None and request.supposed is None:
             answer = self._planner.with_offer(request, answer)
+            answer = self._planner.with_patient_offer(self._patience.put_off, request, answer)
         return Proposal.of(answer)
 
     def _regroup(self, requests: tuple[PlanRequest, ...]) -> Proposal:
@@ -139,7 +140,7 @@ class Proposer:
 
     def _plan(self, request: PlanRequest) -> Plan | Refusal:
         later = self._patience.put_off(request)
-        if later and isinstance(plan := self._planner.plan(replace(later, aim="make_way")), Plan):
+        if later and isinstance(plan := self._planner.plan(later), Plan):
             return plan
         return self._planner.plan(request)
 

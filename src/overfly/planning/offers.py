@@ -11,10 +11,15 @@ When the job could be delivered is known in one of three ways:
    long after its captures as the queues allow any job.
 3. Otherwise a *sketch* of a plan is made, which is cheap beside the search that has failed.
 
+If no guess fits, a deadline may still do that makes the job *patient*. The search starts at the head of the cameras'
+queue whatever the deadline, and may find only full stores there, while `patience.py` puts the start itself off.
+A few such deadlines are sketched, and the first that looks as if it would fit is planned, as it would be if it came.
+
 No deadline helps a job that is refused for the crosslinks' backlog, since it would be planned just as soon. That
 refusal says when to come back.
 """
 
+import math
 from bisect import bisect_left
 from collections.abc import Callable
 
@@ -36,7 +41,11 @@ _STEP_S = 600
 _MOST_PLANS = 4
 """So many guesses are planned at most. Each after the first is at least a step later, and the steps grow."""
 
+_PATIENT_FACTORS = 1, 1.5, 2, 3, math.inf
+"""The deadlines that are tried for a patient job, as multiples of the least that it can have."""
+
 PlanNew = Callable[[PlanRequest], Plan | Refusal]
+PutOff = Callable[[PlanRequest], PlanRequest | None]
 
 
 def with_offer(
@@ -53,6 +62,27 @@ def with_offer(
             return replace(refusal, earliest_deadline_s=guess_s)
         answer = found
     return replace(refusal, earliest_deadline_s=None)
+
+
+def with_patient_offer(
+    fleet: Fleet, fitter: Fitter, put_off: PutOff, request: PlanRequest, refusal: Refusal
+) -> Refusal:
+    """Return a refusal that has no offer with a deadline for which the job has a plan once it is put off, if any."""
+    if refusal.earliest_deadline_s or refusal.is_for_backlog or not refusal.is_for_capacity:
+        return refusal
+    least_s = max(fleet.policy.patience.deadline_s, _STEP_S)
+    for deadline_s in sorted({float(min(factor * least_s, HORIZON_S)) for factor in _PATIENT_FACTORS}):
+        if deadline_s <= request.job.deadline_s or not (
+            later := put_off(_with_deadline(request, deadline_s))
+        ):
+            continue
+        if fitter.weather.unknown_weather(later.job, later.start_s, later.due_s):
+            break
+        with fitter.ledger.covering(later.now_s, horizon_s(fleet, later)):
+            if isinstance(fitter.plan(later, Manner.SKETCH), Plan):
+                is_planned = isinstance(fitter.plan(later), Plan)
+                return replace(refusal, earliest_deadline_s=deadline_s) if is_planned else refusal
+    return refusal
 
 
 def _guess_s(fleet: Fleet, fitter: Fitter, request: PlanRequest, refusal: Refusal) -> float | None:

@@ -60,4 +60,5 @@ class Patience:
             job=replace(job, deadline_s=job.deadline_s - wait_s),
             start_s=request.start_s + wait_s,
             due_s=request.due_s - policy.margin_s,
+            aim="make_way",
         )

@@ -18,4 +18,5 @@ Both first look for a repeat, so pairs that already share a key can still be sen
 
 **At the same moment.** Neither write expected the other's key to be free, so both could be admitted. The order's commit now expects that. So does a job's write that presumes the tokens, which may fail without harm and is then tried again.
 
-**What is left.** Any other write of a job would depose the leader if it failed, so it cannot expect what a client controls. That is a job that moves others, or whose site has had to read the tokens first.
+**In a batch too.** That left every other write of a job, since its failure would have deposed the leader. Independent testing of orders (model-run) raced a batch against an order, and both got 13 of 40 keys.
+Now every new job's write expects that no order has its key, unless another analyst's order was there already. If the commit fails, the writer reads which keys are taken, and commits again without those jobs. A job that has moved others was thought impossible to leave out, but their new plans fit without it, so they are written and stay moved. The lost race costs one read and one more commit.

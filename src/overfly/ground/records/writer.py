@@ -8,8 +8,9 @@ Writes reach the records in the order in which they were asked for, and all writ
 Otherwise a plan could be stored without the earlier repair that freed its resources. Writes that queue up during one
 commit are batched into the next. Each batch expects the one before it, so the records can safely try it twice.
 
-A new job's write may also expect the *tokens* to be as its site presumed them. Raft then orders it against every
-revocation, and nobody need read them. That write alone may fail without harm, since a new job has freed nothing.
+A new job's write also expects its *premises*, which other sites can change: that the tokens are as its site presumed,
+and that no order has its key. Raft then orders it against every revocation and every new order. If a premise fails,
+that job alone is left out, which does no harm, since a new job has freed nothing. Jobs that it has moved stay moved.
 """
 
 from collections import deque
@@ -47,8 +48,26 @@ class Deposed(Exception):
     """This site no longer leads, or cannot tell whether its last write happened."""
 
 
-class TokensChanged(Unavailable):
-    """The tokens are not as a request's site presumed, so nothing was done for that request."""
+class LeftOut(Unavailable):
+    """A premise of a request no longer holds, so the request was not carried out."""
+
+
+class TokensChanged(LeftOut):
+    """The tokens are not as a request's site presumed."""
+
+
+class KeyTaken(LeftOut):
+    """An order in parts has been placed under a new job's key."""
+
+
+class Premises(NamedTuple):
+    """What the admission of a new job rests on."""
+
+    key: str
+    has_no_order: bool
+    """Whether no order has that key. A job may share its key with an order that its sender cannot see."""
+    tokens_revision: int = 0
+    """The revision of the tokens, if it was only presumed. A job that has moved others must have checked it."""
 
 
 class _Write(NamedTuple):
@@ -58,6 +77,12 @@ class _Write(NamedTuple):
     """The revisions that keys must have, which is 0 for a key that is absent."""
     tokens_revision: int = 0
     """If it is given, the write is left out unless the tokens still have it."""
+    free_key: str = ""
+    """If it is given, the new job with this key is left out unless no order has it."""
+
+    def without_new_job(self) -> "_Write":
+        own = JOB + self.free_key, LIVE + self.free_key
+        return self._replace(put={key: it for key, it in self.put.items() if key not in own}, free_key="")
 
     @property
     def keys(self) -> int:
@@ -110,20 +135,19 @@ class FencedWriter:
             return entries
         return await self._records.get_many(keys)
 
-    async def save(self, *jobs: tuple[JobRecord, LiveJob | None], tokens_revision: int = 0) -> None:
+    async def save(self, *jobs: tuple[JobRecord, LiveJob | None], new: Premises | None = None) -> None:
         """Write these jobs in one transaction: each one's record, and its plan if that is new.
 
         If a job has its first plan and its key is already in the records, the transaction fails with `Deposed`.
-        Only a new job that has moved no other may have a `tokens_revision`. It can then fail with `TokensChanged`.
-        It also does if an order has its key, which may have been placed while it was planned. Its next try finds out.
+        If a premise of the `new` job fails, the others are written, and `LeftOut` is raised.
         """
         put = {JOB + record.key: encode(record) for record, _ in jobs}
         put |= {LIVE + record.key: encode(live) for record, live in jobs if live}
         absent = {JOB + record.key: 0 for record, live in jobs if live and live.plan.is_first}
-        absent |= {ORDER + record.key: 0 for record, _ in jobs if tokens_revision}
         if any(live and not live.plan.is_first for _, live in jobs):
             put |= self.battery_records()
-        await self._write(_Write(put, expect=absent, tokens_revision=tokens_revision))
+        free_key = new.key if new and new.has_no_order else ""
+        await self._write(_Write(put, (), absent, new.tokens_revision if new else 0, free_key))
 
     async def end(
         self,
@@ -215,10 +239,16 @@ class FencedWriter:
             batch = self._next_batch()
             writes, notes, self._notes = [write for write, _ in batch], self._notes, None
             writes += [_Write(notes())] if notes else []
-            tokens_revision = max(write.tokens_revision for write in writes)
+            tokens_revision, taken = max(write.tokens_revision for write in writes), set[str]()
             try:
                 while not (self._deposed or await self._commit_batch(writes, tokens_revision)):
-                    self._deposed, tokens_revision = not tokens_revision, 0
+                    if tokens_revision:
+                        tokens_revision = 0
+                    elif newly_taken := await self._taken_keys(writes):
+                        taken |= newly_taken
+                        writes = [it.without_new_job() if it.free_key in taken else it for it in writes]
+                    else:
+                        raise Deposed
             except Deposed:
                 self._deposed = True
             for write, written in batch:
@@ -226,9 +256,20 @@ class FencedWriter:
                     written.fail(Deposed())
                 elif write.tokens_revision not in (0, tokens_revision):
                     written.fail(TokensChanged())
+                elif write.free_key in taken:
+                    written.fail(KeyTaken())
                 else:
                     written.resolve(None)
         self._writing = False
+
+    async def _taken_keys(self, writes: list[_Write]) -> set[str]:
+        """Return the keys that these writes expect to be free, and that orders have."""
+        keys = [write.free_key for write in writes if write.free_key]
+        try:
+            orders = await self._records.get_many([ORDER + key for key in keys]) if keys else []
+        except Unavailable as error:
+            raise Deposed from error
+        return {key for key, order in zip(keys, orders, strict=True) if order}
 
     async def _commit_batch(self, writes: list[_Write], tokens_revision: int) -> bool:
         """Commit the writes that presume this revision of the tokens, or none. Return whether that held."""
@@ -237,6 +278,7 @@ class FencedWriter:
         for write in (write for write in writes if write.tokens_revision in (0, tokens_revision)):
             latest |= write.put | dict.fromkeys(write.delete)
             expect |= write.expect
+            expect |= {ORDER + write.free_key: 0} if write.free_key else {}
         put = {key: value for key, value in latest.items() if value is not None}
         delete = tuple(key for key, value in latest.items() if value is None)
         revision = await self._try_to_commit(put | {BATCH: b""}, delete, expect | self._last_batch)

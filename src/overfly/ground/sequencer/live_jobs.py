@@ -17,7 +17,7 @@ from overfly.ground.estimation.incidents import IncidentLog
 from overfly.ground.products.store import ProductStore
 from overfly.ground.records.registry import Registry
 from overfly.ground.records.schema import LiveJob
-from overfly.ground.records.writer import Deposed, FencedWriter, TokensChanged
+from overfly.ground.records.writer import Deposed, FencedWriter, LeftOut, Premises
 from overfly.ground.sequencer.admission.usage import Usage
 from overfly.ground.sequencer.announced import AnnouncedEnds
 from overfly.ground.sequencer.booking.committer import Committer
@@ -88,8 +88,8 @@ class LiveJobs:
         self.usage = usage
         self._unfollowed = Unfollowed(host, state, writer, committer, vacating, passes, self.sources)
         self._errors: Counter[str] = Counter()
-        self._waiting: dict[str, tuple[said.Save, Future[None]]] = {}
-        """The saves that wait for the rest of their change, each with its outcome."""
+        self._waiting: dict[str, tuple[said.Save, Future[None], Premises | None]] = {}
+        """The saves that wait for the rest of their change, each with its outcome, and a new job's premises."""
         shards.serve(said.Save, self._save)
         shards.hear(said.Revert, lambda word: self.take_back(word.key))
         shards.serve(said.SaveEnd, self._save_end)
@@ -101,33 +101,33 @@ class LiveJobs:
         shards.hear(said.Erred, lambda word: self.log_bug(word.key, word.bug))
         shards.hear(said.Unfollow, self._unfollow)
 
-    async def admit(self, record: JobRecord, live: LiveJob, tokens_revision: int = 0) -> None:
+    async def admit(self, record: JobRecord, live: LiveJob, premises: Premises) -> None:
         """Save a new job whose plan has just been committed, and hand it to its shard.
 
         It counts against its analyst's shares at once, since that analyst's next job does not wait for the write.
         """
         self._count(record, live)
         try:
-            await self._save_new(said.Save(record, live), tokens_revision)
+            await self._save_new(said.Save(record, live), premises)
         except Unavailable:
             self.usage.forget(record.key)
             self.usage.discount(record.key)
             await self.sources.let_go(live.job)
             raise
 
-    async def _save_new(self, asked: said.Save, tokens_revision: int) -> None:
-        """A change that has moved other jobs cannot be taken back once it is queued, so it reads the tokens first."""
+    async def _save_new(self, asked: said.Save, premises: Premises) -> None:
+        """Moves cannot be taken back once they are queued, so a job that has moved others reads the tokens first."""
         key = asked.record.key
-        if tokens_revision and len(self._committer.unsaved.get(key, ())) > 1:
+        if premises.tokens_revision and len(self._committer.unsaved.get(key, ())) > 1:
             try:
-                await self._writer.check_with_tokens(tokens_revision)
+                await self._writer.check_with_tokens(premises.tokens_revision)
             except Unavailable:
                 self.take_back(key)
                 raise
-            tokens_revision = 0
+            premises = premises._replace(tokens_revision=0)
         try:
-            await self._save(asked, tokens_revision)
-        except TokensChanged:
+            await self._save(asked, premises)
+        except LeftOut:
             self._committer.release([Reservations(key)])
             self._planners.note_withdrawn(key)
             raise
@@ -207,25 +207,33 @@ class LiveJobs:
             if other in self._waiting:
                 self._waiting.pop(other)[1].fail(Unavailable())
 
-    async def _save(self, asked: said.Save, tokens_revision: int = 0) -> None:
+    async def _save(self, asked: said.Save, premises: Premises | None = None) -> None:
         key, committer = asked.record.key, self._committer
         if asked.live and not committer.is_current(asked.live.plan):
             raise Unavailable("the plan has been taken back")
         keys = list(committer.unsaved.get(key, [key])) if asked.live else [key]
-        self._waiting[key] = asked, (written := Future[None]())
+        self._waiting[key] = asked, (written := Future[None]()), premises
         if all(other in self._waiting for other in keys):
-            saves, outcomes = zip(*map(self._waiting.pop, keys), strict=True)
+            saves, outcomes, presumed = zip(*map(self._waiting.pop, keys), strict=True)
             committer.note_saved(save.record.key for save in saves if save.live)
-            await self._write(saves, tokens_revision)
-            for outcome in outcomes:
-                outcome.resolve(None)
+            left_out = await self._write(saves, next(filter(None, presumed), None))
+            for outcome, is_new in zip(outcomes, presumed, strict=True):
+                if left_out and is_new:
+                    outcome.fail(left_out)
+                else:
+                    outcome.resolve(None)
         await written
 
-    async def _write(self, saves: Sequence[said.Save], tokens_revision: int) -> None:
+    async def _write(self, saves: Sequence[said.Save], new: Premises | None) -> LeftOut | None:
+        """Write the jobs of one change, and follow them. If its `new` job was left out, return why."""
         for job in saves:
             if job.live and job.record.key not in self.saved:
                 self._host.log(Defined(job.record.key, job.record.submitted_s, job_to_json(job.live.job)))
-        await self._writer.save(*((job.record, job.live) for job in saves), tokens_revision=tokens_revision)
+        left_out = None
+        try:
+            await self._writer.save(*((job.record, job.live) for job in saves), new=new)
+        except LeftOut as error:
+            left_out, saves = error, [job for job in saves if new and job.record.key != new.key]
         for job in saves:
             record = job.record
             if is_new := record.key not in self.saved:
@@ -244,6 +252,7 @@ class LiveJobs:
                 owner.send(NewJob(record, job.live))
             if job.live:
                 self.sources.changed(record)
+        return left_out
 
     async def _save_end(self, asked: said.SaveEnd) -> Verdict:
         record, act = asked.record, None

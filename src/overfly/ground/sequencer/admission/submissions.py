@@ -70,6 +70,8 @@ class Submission:
     on_try: Callable[[], None] = lambda: None
     """It is called when a try begins or ceases to wait."""
     has_overlapped: bool = False
+    has_no_order: bool = True
+    """Whether no order had its key when that was last looked up."""
     refusal: Answer | None = None
     decided: Future[None] = field(default_factory=Future)
 

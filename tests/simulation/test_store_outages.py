@@ -4,6 +4,7 @@ from pathlib import Path
 
 import pytest
 
+from overfly.model.timeouts import FROZEN_WALL_S
 from tests.simulation.reading import Reading, reader
 from tests.simulation.stage import chain
 from tests.simulation.test_products_as_inputs import ARCHIVED_S
@@ -41,6 +42,17 @@ def test_nor_is_one_with_a_capture_of_its_own(tmp_path: Path) -> None:
     assert stage.record("joined").status == "delivered"
     assert problems == []
     assert {it["kind"] for it in stage.all("failure")} == {"input_unreadable"}
+
+
+@pytest.mark.parametrize("has_capture", [False, True])
+def test_a_reader_keeps_its_plan_while_the_store_is_silent(tmp_path: Path, has_capture: bool) -> None:
+    stage = staged(tmp_path, has_capture=has_capture)
+    stage.world.bucket.fails_after_wall_s = FROZEN_WALL_S
+    stage.run(3600)
+    assert stage.all("replanned", job="joined", cause="plan_broken") == []
+    assert {it["kind"] for it in stage.all("failure")} == {"input_unreadable"}
+    stage.world.bucket.is_down = False
+    assert stage.judge().problems == [] and stage.record("joined").status == "delivered"
 
 
 def test_a_capture_that_is_lost_during_the_outage_is_taken_again_before_its_end(tmp_path: Path) -> None:

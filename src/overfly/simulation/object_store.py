@@ -22,6 +22,8 @@ class Bucket:
     marks: dict[str, bytes] = field(default_factory=dict)
     """The marks, their disputes, and the notices of the bin."""
     is_down: bool = False
+    fails_after_wall_s: float = 0
+    """How long a call waits while the store is down, as one does whose packets are dropped."""
 
 
 @dataclass(eq=False)
@@ -67,6 +69,9 @@ class SimulatedObjectStore:
 
         def cross(then: Callable[[], None]) -> None:
             def arrive() -> None:
+                if self._bucket.is_down and (wall_s := self._bucket.fails_after_wall_s):
+                    silent = partial(result.fail, Unavailable("the object store is silent"))
+                    return clock.at(clock.now() + wall_s * clock.speed, silent)
                 if self._bucket.is_down:
                     return result.fail(Unavailable("the object store fails"))
                 then()

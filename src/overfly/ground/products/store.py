@@ -109,11 +109,14 @@ class ProductStore:
 
     async def read_anywhere(self, key: str, delivery: Delivery, part: int) -> bytes | None:
         """Return one part of a product for a client: from this site, from another, or from the object store."""
+        data = await self.read_at_sites(key, delivery, part)
+        return await self.read_upload(key, delivery, part) if data is None else data
+
+    async def read_at_sites(self, key: str, delivery: Delivery, part: int) -> bytes | None:
         if (data := self.read(key, delivery, part)) is not None:
             return data
-        if fetched := await self.fetcher.for_client(key, delivery, part):
-            return fetched.data
-        return await self._read_upload(key, delivery, part)
+        fetched = await self.fetcher.for_client(key, delivery, part)
+        return fetched.data if fetched else None
 
     def whereabouts(self, key: str, delivery: Delivery) -> Whereabouts | None:
         if self.shelf.is_checked(key, delivery, 0):
@@ -139,12 +142,12 @@ class ProductStore:
             await sleep(host, POLL_WALL_S * host.speed)
         self._describing += 1
         try:
-            head = await _head_from(self._read_upload, key, delivery)
+            head = await _head_from(self.read_upload, key, delivery)
         finally:
             self._describing -= 1
         return None if head is None else self._descriptions.answer_from(head, delivery)
 
-    async def _read_upload(self, key: str, delivery: Delivery, part: int) -> bytes | None:
+    async def read_upload(self, key: str, delivery: Delivery, part: int) -> bytes | None:
         with suppress(Unavailable):
             return await self.uploads.read(key, delivery, part) if self.uploads else None
         return None

@@ -5,6 +5,9 @@ needed, and an old disk's product of the same key is never taken. The bytes come
 
 A step takes no time, so it begins ahead of its task, and is tried again for as long as a command has it. All
 steps share one `Pace`, since a job may have hundreds that begin together.
+
+A task that is due is *stalled* while the object store fails or keeps it waiting. The leader is told at once, since a
+silent store takes longer to time out than the leader takes to replace a late task.
 """
 
 import hashlib
@@ -21,7 +24,7 @@ from overfly.imaging.products_read import as_taken
 from overfly.model.errors import Unavailable
 from overfly.model.events.failures import InputUnreadable
 from overfly.model.fleets.fleet import Settings
-from overfly.model.future import spawn
+from overfly.model.future import Future, attempt, spawn
 from overfly.model.identity import JobId
 from overfly.model.jobs.job import Delivery, Outline
 from overfly.model.jobs.plan import Output, Task
@@ -30,7 +33,7 @@ from overfly.model.messaging.messages import ON_TIME_S
 from overfly.model.messaging.real_sizes import output_bytes
 from overfly.model.overruns import REPEAT_S, log_overrun
 from overfly.model.ports import Host, next_turn, sleep
-from overfly.model.timeouts import SAMPLE_WALL_S
+from overfly.model.timeouts import BEAT_WALL_S, CALL_WALL_S, SAMPLE_WALL_S
 
 
 class Taker:
@@ -55,6 +58,8 @@ class Taker:
         self._overran_s: dict[str, float] = {}
         """When each job was last named in an overrun."""
         self._stalled: set[Task] = set()
+        self._logged: set[Task] = set()
+        """The tasks for which the object store has been named in a failure."""
         self._tasks: dict[str, dict[Output, Task]] = {}
         """The tasks that each job's command has, and that have yet to be done."""
 
@@ -84,7 +89,6 @@ class Taker:
         spawn(self._take(task, source, outline))
 
     async def _take(self, task: Task, source: JobId, outline: Outline) -> None:
-        has_told = False
         while self._is_wanted(task):
             is_stalled = False
             if delivery := await self._delivery(source):
@@ -92,17 +96,46 @@ class Taker:
                     task
                 ):
                     del self._tasks[task.output.job][task.output]
-                    self._stalled.discard(task)
+                    self._forget(task)
                     return self._on_taken(task, as_taken(data, outline), delivery.size_mb)
                 is_stalled = await self._is_held_up_by_store(task, source.key, delivery)
-            if is_stalled and not has_told:
-                has_told = True  # Nobody else would log it: the leader sees only a late task.
-                self._host.log(InputUnreadable([self._host.name], [task.output.job], source.key))
-            if is_stalled != (task in self._stalled):
-                self._stalled ^= {task}
-                self._on_stalled(task.output.job)
+            if is_stalled:
+                self._name_store(task, source.key)
+            self._note_stalled(task, is_stalled=is_stalled)
             await sleep(self._host, max(ON_TIME_S, SAMPLE_WALL_S * self._host.speed))
+        self._forget(task)
+
+    def _forget(self, task: Task) -> None:
         self._stalled.discard(task)
+        self._logged.discard(task)
+
+    def _note_stalled(self, task: Task, *, is_stalled: bool) -> None:
+        if is_stalled != (task in self._stalled) and self._is_wanted(task):
+            self._stalled ^= {task}
+            self._on_stalled(task.output.job)
+
+    def _name_store(self, task: Task, key: str) -> None:
+        """Nobody else would log it: the leader sees only a late task."""
+        if task not in self._logged:
+            self._logged.add(task)
+            self._host.log(InputUnreadable([self._host.name], [task.output.job], key))
+
+    async def _watch(self, task: Task, key: str, reading: Future[bytes | None]) -> None:
+        """Stall a task if this read from the object store makes it late. A short wait is not yet a failure."""
+        host = self._host
+        await sleep(host, max(BEAT_WALL_S * host.speed, task.start_s - host.now()))
+        if not reading.done:
+            self._note_stalled(task, is_stalled=True)
+            await sleep(host, CALL_WALL_S * host.speed)
+            if task in self._stalled and self._is_wanted(task):
+                self._name_store(task, key)
+
+    async def _read_part(self, task: Task, key: str, delivery: Delivery, index: int) -> bytes | None:
+        if (part := await self._products.read_at_sites(key, delivery, index)) is not None:
+            return part
+        if not (reading := attempt(self._products.read_upload(key, delivery, index))).done:
+            spawn(self._watch(task, key, reading))
+        return await reading
 
     async def _delivery(self, source: JobId) -> Delivery | None:
         with suppress(Unavailable):
@@ -124,7 +157,7 @@ class Taker:
                 del self._tasks[task.output.job][task.output]
                 self._on_failed(task, lack)
                 return None
-            if (part := await self._products.read_anywhere(key, delivery, index)) is None:
+            if (part := await self._read_part(task, key, delivery, index)) is None:
                 return None
             data.write(part)
             digest.update(part)

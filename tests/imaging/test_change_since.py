@@ -17,6 +17,7 @@ from overfly.imaging.product import describe
 from overfly.imaging.raster import Shot
 from overfly.imaging.windows import centres
 from overfly.model.errors import InputError
+from overfly.model.jobs.captures import Capture
 from overfly.model.jobs.history import JobHistory, PlacedStep
 from overfly.model.jobs.job import Delivery, Job, JobRecord
 from overfly.model.jobs.job_format import fingerprint, has_fingerprint
@@ -117,6 +118,22 @@ def test_ground_that_was_captured_twice_has_the_earlier_time_within_a_day(span_s
     else:
         with pytest.raises(InputError, match="86,401 s apart"):
             job_over([Tile(1, 10)], "change", terms)
+
+
+@pytest.mark.parametrize(("overlap_deg", "time_s"), [(2e-5, 900), (-0.01, 900), (0.02, 10)])
+def test_the_overlap_of_two_tiles_has_the_upper_ones_time_though_another_part_adjoins(
+    overlap_deg: float, time_s: float
+) -> None:
+    """The third tile lies close to the second, and is cut to its own part. Only if it is not, either may show."""
+    captures = (
+        Capture(1, 10, 10, (9.91, 0.95, 10.093, 1.05)),
+        Capture(1, 10.18, 900, (10.087, 0.95, 10.22, 1.05)),
+        Capture(1, 10.3, 500, (10.22 - overlap_deg, 0.95, 10.39, 1.05)),
+    )
+    record = JobRecord("joined", "delivered", "", "routine", 0, 0, 0)
+    history = bare_history(replace(record, delivery=Delivery("mosaic", {}, "", 1, captures=captures)))
+    job = job_over(box(10.088, 0.96, 10.092, 1.04), "change", Terms().since(tiles_in(history)))
+    assert job.steps[0].baseline_s == time_s
 
 
 @pytest.mark.parametrize("flaw", [(b'"lat":1.0', b'"lat":1e9'), (b'"shots"', b'"stohs"'), (b"II", b"..")])

@@ -25,6 +25,8 @@ MAX_SPAN_S = 86_400
 """The captures of one order are seldom further apart than this, and little ground changes within it."""
 _SLIVER_SQUARE_DEG = 1e-12
 """An overlap of less than this, about 100 square centimetres, comes from rounding."""
+_BORDER_DEG = 1e-4
+"""Outlines that only meet overlap by less than this, about 10 m."""
 
 
 def tiles_in(history: JobHistory) -> list[BaselineTile]:
@@ -43,12 +45,21 @@ def tiles_in(history: JobHistory) -> list[BaselineTile]:
         is_in_order = times_s.keys() == set(names)
         captures += [(history.job.step[name], times_s[name]) for name in (names if is_in_order else times_s)]
     is_layered = is_in_order and not any(
-        is_same_ground(one, other) for (one, _), (other, _) in combinations(captures, 2)
+        _show_same_ground(one, other) for (one, _), (other, _) in combinations(captures, 2)
     )
     return [
         BaselineTile(window_of(ground).bbox, time_s, layer * is_layered)
         for layer, (ground, time_s) in enumerate(captures)
     ]
+
+
+def _show_same_ground(one: Framed, other: Framed) -> bool:
+    """The tiles on either side of the border between two parts may overlap widely, but each is cut to its own part."""
+    if not is_same_ground(one, other):
+        return False
+    both = _box(window_of(one).bbox, one.lon) & _box(window_of(other).bbox, one.lon)
+    west, south, east, north = both.bounds
+    return not both.is_empty and min(east - west, north - south) > _BORDER_DEG
 
 
 def baselines_over(

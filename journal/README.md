@@ -65,6 +65,7 @@ A page is *current* if its decision or finding still stands, *replaced* if a lat
 | [slow answers](slow-answers.md) | work that belongs to a question, and not to one try | current |
 | [when a source is needed](when-a-source-is-needed.md), [asking before booking](asking-before-booking.md) | a source's times follow from its readers; the pool checks before it admits a cell | current |
 | [the tail of a day in daylight](the-tail-of-a-day-in-daylight.md) | where the slowest orders wait, and a rule by which slow ones share sooner | never released |
+| [the collapse at the peak](the-collapse-at-the-peak.md) | handshakes that made contacts late, and guards that follow a cluster's lag | current |
 | [the bound](the-bound.md) | how many jobs a cluster takes after a trouble, and what happens past its ceiling | current |
 | [credits](credits.md) | why a crowd made admission collapse; keeping jobs off satellites that are too slow | current |
 | [admission with one owner](admission-with-one-owner.md) | admitting at the sequencer alone; who goes first in a crowd | current |

@@ -30,25 +30,26 @@ The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --le
 | tools 7; tools 9 | fixed | `07d61249`; `5e5f720a` | |
 | K2 | fixed, but for the time on the lines | `e59ca31a`, `e8dbe0cf` | The last copy takes 25 minutes in the test's fleet, where it took 62. Jobs lose 25 slots there in place of 20. It was only simulated. |
 | K3 | fixed | `2f2ae330` | Bytes that are slow to begin can be sent five times. |
-| K44 | fixed for the next six hours' jobs; **open for later ones** | `a73ff17f`, and [a second fix](bugs/jobs-for-next-week-stopped-the-repair-of-copies.md) | Where the disks cannot hold both, a job of the next six hours wins, and the old product keeps one copy. A later job gives way to the copy. |
+| K44 | fixed for the next six hours' jobs; **open for later ones** | `a73ff17f`, and [a second fix](bugs/jobs-for-next-week-stopped-the-repair-of-copies.md) | Where the disks cannot hold both, a job of the next six hours wins, and the old product keeps one copy. A later job gives way to the copy, and is named only once its product has come down. |
 | custody 3; custody 4 | fixed | `fbb5cf71`; `16f45eb5` | On a nearly full disk, the files that were set aside go before their new copies have come. |
 | The four leads of custody | fixed | `4ead4e40`, `a489860c`, `623bc1d8` | A late piece and a waiting product are read once more. |
 | K5; K6; K15 | fixed | `051a8403`; `e063166c`; `51d788f1` | A report has one more field, and the removal of an etcd member takes three more entries. |
-| K9 | fixed, but for **a write during the bad reads** | `9f43ab9e`, `8ad3ca05` | A damaged piece keeps its room until its job ends. [What is left](bugs/setting-a-piece-aside-spoiled-it.md) needs labels and bytes in separate rows. |
+| K9 | fixed, but for **another row's write to the same page** | `9f43ab9e`, `8ad3ca05`, `d5884f75` | A damaged piece keeps its room until its job ends. [The rest](bugs/setting-a-piece-aside-spoiled-it.md) was weighed only on paper. |
 | K4 | **open** | `0ac59945` | It is [traced](outputs-that-lose-every-copy.md) to contacts and room, and no fix was tried. |
 | K8 | not shown again | `0ac59945` | Its record is gone, and no output was lost in a whole day at `295d0056`. |
 | outside 3, 9 | fixed | `ba7b5d28` | A site on one's own machine is no longer reached through a proxy. |
 | outside 11 | fixed | `c8ec7170` | All kernels compile once more. |
 | K35 to K37 | **open** | | [Only TLS by default](tokens-in-the-clear.md) would fix K35. The others were only read. |
-| K38 | fixed for one liar that the plan does not use; **open** otherwise | `d4284f6f` | |
-| console 20 | fixed | `2a4a0304` | Each token that has signed out has a record of under 1 kB. |
+| K38 | fixed for one liar that the plan does not use | `d4284f6f` | By reading, the rest is no bug: a liar then costs only the jobs that it touches. Two liars can do more. |
+| console 20 | fixed | `2a4a0304` | Each token that has signed out has a record of under 1 kB, which **outlasts the token.** |
 
 ## Collapse, crashes and hangs
 
 | bug | state | commit | what the fix cost, or what is left |
 |---|---|---|---|
 | sky | fixed on one machine | `86c5d54c` | Its script holds in six runs of six. The simulated day's p95 stays at 63.1 minutes, and that of its busiest slice rises from 94.9 to 96.4. After an overload, new jobs get 503 for longer. |
-| machines 1, K43 | **open** | `86c5d54c`, `0f5b9ea7` | [On twelve machines](a-day-on-twelve-machines.md) the fleet now bears all four faults, and then collapses at the day's peak. A new leader's burst is fixed by [the bound](the-bound.md). One machine whose satellites use 70% of their cores when calm still refuses jobs for hours, and a shard that is many seconds behind stays so. |
+| machines 1 | fixed, by one whole day | `19a6674b`, `838df3a4`, `b2e78b40` | [On twelve machines](the-collapse-at-the-peak.md) at speed 40, with the four faults, 8,905 jobs were delivered, 95 refused and none failed, at a p95 of 88.9 minutes. **The check did not hold:** six jobs were set back with no fault named. The cause of four has a fix that was not played there. While a cluster lags, its plans use less of each contact. |
+| Recovery at 70% of the cores; a shard far behind; K43 | **open** | | Both of the first are reproduced, and have no fix. K43 was not tried. |
 | machines 2 | fixed | `7741309a` | |
 | limits 1, 2, 5 | fixed | `d3d201a3` | Dry runs compete with jobs, two for each sender. |
 | limits 3, 4, record 3, custody 1 | fixed | `13afe4a2` | With 1,024 files, a site takes 256 requests at once. |
@@ -56,7 +57,9 @@ The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --le
 | custody 2; limits 7 | fixed | `af67b57d`; `6f5d0869` | Each listed record is encoded once more. |
 | limits 6 | **bounded** | `d1807238` | An analyst's quota of 100 MB of records still takes 4.3 GB in five sites. |
 | K24 | no bug past the ceiling; **open** after the mass failure | | The fall to a third was a swing in runs that were too short. Both were measured on a stand-in of one Kestrel. |
-| K25 to K29, K31 to K34, K54 | **open** | | Not tried, but a node's log now says how a process has ended. |
+| K29; K33; K54 | fixed | `275b1609`; `5f374d61`; `212939ff` | A station lacks its stand-in for about a second. `overfly up` refuses a speed at which a link would carry over 4 Gbit/s. |
+| K31, K32, K34 | **open,** after an attempt | `78075e0b`, `d6538c7c` | Most of K31 is bounded caches that were still filling. Two prototypes for K32 failed. K34 is only 1.4 times as fast. |
+| K25 to K28 | **open** | | Not tried, but a node's log now says how a process has ended. |
 
 ## Admitted jobs, and answers at admission
 
@@ -65,35 +68,45 @@ The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --le
 | pool 1, record 1, lead 1 | fixed | `095c1ee0` | A source stays more often on a node that is to be away. One case is left: see "moved source" below. |
 | pool 2 | fixed | `095c1ee0`, `ac2150c9`, `73da9056` | A job that others read can outlive its four hours, until theirs are over. That departs from the promise as 0.4.0 gave it. |
 | record 7, leads 2, 5, 8; lead 4 | fixed | `095c1ee0`; `9b3eb3a6` | Each repair sends two more small messages. |
-| pool 3, 4, 6, lead 6, K41 | fixed, but **the pool's discards still push people's entries out of the audit trail** | `a1aeffbb` | A part that shares takes up to three dry runs, and cells wait 30 minutes in place of 45. The scripts of pool 4 and 6 had to be adapted, and by a second reading that of pool 4 no longer reaches the cause. Two tests of sharing got a longer hold. The day in daylight was not played to its end, so its cost is unknown. |
-| K14 | **open,** but for the hold | `a1aeffbb` | |
+| pool 3, 4, 6, lead 6, K41 | fixed | `a1aeffbb`, `d5de3b2b` | The audit trail has up to 20,000 more entries. A part that shares takes up to three dry runs, and cells wait 30 minutes in place of 45. The scripts of pool 4 and 6 had to be adapted, and by a second reading that of pool 4 no longer reaches the cause. Two tests of sharing got a longer hold. The day in daylight was not played to its end, so its cost is unknown. |
+| K14 | fixed for the hold and the owner's own orders; **open** for other analysts' and small fleets | `a1aeffbb`, `d6538c7c` | A dry run now errs late: one was quoted at 76 minutes, and took 47. |
 | pool 9 | fixed | `273b7445` | A hopeless paced job may be refused only once the earlier ones have ended. |
 | record 8; record 9 | fixed | `6965a844`; `2291b574` | |
-| products 6 | fixed, unless **the camera has restarted or stays silent** | `50e25bf7`, `58050444`, `b4e8cfe6` | Such a job still waits past its deadline, but gets no forecast. The first fix lost a saved capture. |
-| pool 5, K23 | **open** | | Not tried. |
-| K39, K40, K42, K45 to K49, K51 to K53, K55, machines 3, leads 3 and 9 to 14 | **open** | | Not tried. Leads 3, 9, 12 and 13 are confirmed by tests. Lead 10 did no harm when it was played, and 11 and 14 were not shown. Three seeds of `test_seeds.py` now pass only because their runs have moved. |
+| products 6 | fixed, unless **the camera stays silent** | `50e25bf7`, `58050444`, `b4e8cfe6`, `533402fd` | Such a job still waits past its deadline, but gets no forecast. The first fix lost a saved capture. |
+| pool 5 | fixed | `707c5278` | An offer adds 47 ms to a refusal, where it added 4. That was not measured in a crowd. |
+| K23 | **open** | | The search is bounded, so an offer may not be the earliest. |
+| K39 | fixed, but for **a product that has left only as a spare** | `eef27972` | One more sync for each product of several pieces. |
+| K40 | no bug in a real host, by reading | `7ef6c038` | The simulation did not log the overrun. The job is still late. |
+| K45; K51; leads 9 and 13 | fixed | `56139037`; `998e28a3`; `c3695149` | As a last resort, a reader's plan crosses an announced outage. |
+| K47, K49, K53, leads 3 and 12 | fixed, but for **`link_taken`,** a race of seconds, and **a short partition** | `06423ead`, `0bb88831` | A crowded store is polled every five minutes. In a new leader's first five seconds, half a second of telemetry can be replayed. |
+| K46, K48 | **partly open** | `538ef502`, `019d615f` | Two broken links, and a try that is sent again, are fixed. Some repairs begin ten seconds later. A fix for repeated repairs halved them, and was dropped unmeasured. |
+| K42, K52, K55, machines 3 | **open** | | K42 and K52 are traced, and K42 now gives its true reason. Machines 3 was not reproduced. K55 was not tried. |
+| The late shared tile; the moved source; the outage announced 96 s ahead | fixed | `bb907b10`; `56139037`; `30ac5eb0` | A source takes no repair as a precaution, so a real break is repaired later. The day that showed the first was not played again. |
+| Leads 10, 11 and 14 | not shown | | |
 
 ## Products, searches and figures
 
 | bug | state | commit | what the fix cost, or what is left |
 |---|---|---|---|
 | products 1, 2, pool 7, outside 1, 2 | fixed | `0d30f1de` | A layer that uses all 256 values has 16 bits. A mask with other marks than 1 or 255 needs `values`. |
-| products 8 | fixed, but for **plug-ins that resample mixed tiles** | `0d30f1de`, `b781a140`, `ac05d213`, `b0a2baa5`, `db6d9ba3` | A plug-in runs four times on scenes without near infrared, and a built-in step resamples mixed scenes twice. The script had to be adapted. |
+| products 8 | fixed | `0d30f1de`, `b781a140`, `ac05d213`, `b0a2baa5`, `db6d9ba3`, `efde25ab` | A plug-in runs four or five times on scenes without near infrared, and a built-in step resamples mixed scenes twice. The script had to be adapted. |
 | K10 | haze is fixed; **roofs and sand are open** | `0d30f1de` | A real change with the colour of haze is no data, unless the scene states its cloud. |
 | products 3, 4, 9, record 6, K21 | fixed | `e85ae2c0` | Heavy layers capture what they really need. A detector's finds are limited to 500 kB for each capture. |
 | record 2; record 10 | fixed | `936f7c38`; `2195acf1` | |
 | pool 8, record 5 | fixed | `e2e4957a` | |
-| K11, K12 | fixed, but for **a strip under cloud** | `8fb39dd3` | Each delivery lists its captures, at about 50 bytes each. |
+| K11, K12 | fixed | `8fb39dd3`, `c56bafb5` | Each delivery lists its captures, at about 50 bytes each. A strip under cloud has no data. |
 | K17; K20 | fixed | `2dc81575`; `0977bbc8` | |
 | outside 6; 7; 8 and 12 | fixed | `edfdcbab`; `db479ab0`; `174ec339` | A nameless time zone with summer time is refused. |
-| outside 13 | fixed for opportunities; **open** in the planner | `57af35d4` | |
-| K18 | **half open** | `aeb0156d` | The log still calls a station's silent satellites its outage. |
-| K13, K16, K19, K22 | **open** | | K13 needs the last looks to be stored. Two rules for K16 [failed](own-processing.md). The others were not tried. |
+| outside 13 | fixed for opportunities; **open** in the planner | `57af35d4` | That fix stops a fault test from meeting its fault. |
+| K18 | **partly open** | `aeb0156d`, `06423ead`, `f2447a41` | The log still calls a station's silent satellites its outage. |
+| K13 | no false change; **open** as no data | `c56bafb5` | The right answer needs the last looks to be stored. |
+| K22 | **partly open** | `6e0b7b00` | A site that is behind still dates what it does as the leader, or while another is down. |
+| K16, K19 | **open** | | Three rules for K16 [failed](own-processing.md). K19 was not tried. |
 | products 5 | fixed | `a14243aa` | |
 | products 7 | fixed | `1be48383`, `79365748` | Reports have nine more bytes for each step. |
 | tools 8, products 10, 11, outside 4 | fixed | `5b1d9385` | A job that names its satellite is left out of a study, and counted. |
-| console 1 to 17, 19, 21, 22 | fixed | `edfdcbab`, `e2881bfb`, `aeb0156d` | The map places nothing before its quote, which can take a minute. 13 to 15 were not replayed on real hosts. None has had an independent test. |
-| console 18 | **open** | | No fix was tried. Three simulated scenarios did not show it, so it has no expected failure. |
+| console 1 to 17, 19, 21, 22 | fixed | `edfdcbab`, `e2881bfb`, `aeb0156d` | The map places nothing before its quote, which can take a minute. 13 to 15 were not replayed on real hosts. |
+| console 18 | fixed, but for **the time without a leader** | `06423ead` | |
 
 ## The checks
 
@@ -103,7 +116,10 @@ The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --le
 | The test of replaced sites, which failed once at `e6ae218d` | fixed | | [A prompted copy was not counted](bugs/a-prompted-copy-was-not-counted.md). |
 | K64, for a late capture | fixed | `8fb39dd3` | |
 | Tests that the store's bin had eased | fixed | `f22d6151` | By a second reading they are as strict as in 0.4.0, but that each deletion in the cluster's test has two waits in place of one. |
-| The rest of K56 to K73, machines 4 | **open** | | |
+| machines 4 | fixed | `be9fc182` | Nodes log a peer's lead. It was tested on doctored records and real radios, and not on machines with wrong clocks. |
+| K59; K62 | fixed; fixed for the default policy | `275b1609`; `378326de` | |
+| K67, K69 | **partly open** | `be9fc182` | Other and late clients, healthy sites and late faults are fixed, at 2 kB of log for each job. A paused sender, a restored cluster, a true `slow_step` and a store's outage are not. |
+| K60, K61, K65, K68, K70 to K73 | **open** | | |
 | K50 | **open** | | The day in daylight has a p95 of 187.9 minutes at `295d0056`. [One rule](the-tail-of-a-day-in-daylight.md) reached 184.9, and was taken back. |
 | K76 | **open** | | [The targets of speed are missed](the-leader-by-duty.md). |
 | The pool's seeded test, which failed once at `be5bfc6d` | fixed | | The pool paused for a real quarter of a second after a lost call, which can be a day of that test's world, so an order missed its deadline. It failed 4 of about 1,600 runs, and none of about 1,400 with that pause as one turn. |
@@ -125,6 +141,10 @@ The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --le
 | t-fixes, the last fixes of `295d0056` | `295d0056` | 6 | All are fixed, in `cdde2eb4`, `158664e7`, `4c6ee42a`, `b0a2baa5`, `d6ff22c6` and `3abb716d`. |
 | t-data, the fixes for data and secrets | `db6d9ba3` | 4 | All are fixed, in `b4e8cfe6`, `8ad3ca05` and `efaa427e`, and their scripts hold. 2 was new with `58050444`, and lost data. A job from the console now waits for a read of the tokens. Those fixes have had no independent test. |
 | t-speed, the work on speed and the bound | `ae602ef8` | 3 | All were new with the bound: it turned jobs away from a cluster that was idle. They are fixed up to `39d3dbd6`, which has had no independent test, and their scripts hold. That of find 2 may no longer begin a bound. Two fault checks held, one under `hosts`. |
+| t-core, the core under load | `b80540a9` | 2 | Both were in the bound, and are fixed in `3e0e51a3` and `22d9464b`. Its own record of clients' requests broke no promise in three runs. |
+| t-clients, the console and products | `b80540a9` | 8 | All are fixed, in `1ffa669b`, `08da97d2`, `7f9bfbdc`, `93927c9d` and `a6dec82c`, but that a VRT does not mark a missing part. A slow step now makes its job late, where a rerun might have been on time. |
+| t-ops, the operator's tools | `b80540a9` | 5 | All are fixed, in `3a618259`, `63e80778`, `9bdeaaa4`, `b37ca3ff` and `f8376145`. One made a restore drop products. A hung store now holds a large upload for up to half an hour. |
+| t-data again, the fixes for data | `c1666a14` | 3 | None was new. 1 and 3 are fixed in `1caf30e7` and `607e4e6e`, with no independent test, and the script of 3 was not played again. 2 is the rest of K22. |
 
 The fault check was run three times at `f982f9d5`, and **none of the runs held.** Seed 7741, with shared tiles, broke `trail` and `backup`, whose cause is [undone](bugs/cells-left-the-audit-trail.md), and `capture-terms` for record 9.
 Seed 77031 broke `capture-terms`, probably because its client overstated its wait. Seed 77032 broke `two-copies` for a product that the second site had logged as `kept`, which that rule does not read. None was run again.
@@ -135,7 +155,9 @@ A second reading of the tests that had changed since `295d0056` found five weake
 
 The swarm found two more, which are fixed: a restarted site took back a removed product (`9919d634`), and the fixes for sources let a node run an expired job's attempts again (`17357f44`).
 
-The work on the fixes showed six more bugs, which are **open:** a moved source whose reader finds no plan, cells that are admitted and then cancelled, an update of the orbits whose leader is lost after its commit, a piece of over 4 GB that the fleet file accepts, an outage that is announced 96 s ahead and is logged as a missed contact, and a shared tile that came an hour late after a reboot, with no failure of its own.
+The fault check was also run once with seed 7741, shortly before `c1666a14`, and **broke `capture-terms`.** That commit [mends the cause](bugs/a-job-started-early-after-its-host-had-frozen.md).
+
+The work on the fixes showed six more bugs. Cells that are admitted and then cancelled are **open,** since a fix cost over a quarter of the sharing. The others are fixed, among them an update of the orbits whose leader is lost (`3736bb8f`).
 
 # Results of release 0.4.0
 

@@ -1,26 +1,26 @@
 # Every bug, by mechanism
 
-`scripts/bug_index.py` makes this list of 822 bugs from their pages.
+`scripts/bug_index.py` makes this list of 890 bugs from their pages.
 Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is the page to read first.
 
-- [Backup and restore](#backup-and-restore): 57
-- [Blame](#blame): 31
+- [Backup and restore](#backup-and-restore): 60
+- [Blame](#blame): 37
 - [Changes of the fleet](#changes-of-the-fleet): 57
-- [Clocks](#clocks): 19
-- [Custody and second copies](#custody-and-second-copies): 59
-- [Disks and job records](#disks-and-job-records): 50
-- [Hosts and input files](#hosts-and-input-files): 31
-- [Imaging](#imaging): 85
-- [Leaders and shards](#leaders-and-shards): 30
-- [Orders and the catalogue](#orders-and-the-catalogue): 80
-- [Planning and repair](#planning-and-repair): 90
-- [Products on the ground](#products-on-the-ground): 48
-- [Retries and the API](#retries-and-the-api): 54
-- [Schedules and outages](#schedules-and-outages): 11
-- [Security](#security): 27
-- [The check and the tests](#the-check-and-the-tests): 35
-- [The console and reports](#the-console-and-reports): 28
-- [The object store and expiry](#the-object-store-and-expiry): 30
+- [Clocks](#clocks): 20
+- [Custody and second copies](#custody-and-second-copies): 60
+- [Disks and job records](#disks-and-job-records): 51
+- [Hosts and input files](#hosts-and-input-files): 32
+- [Imaging](#imaging): 92
+- [Leaders and shards](#leaders-and-shards): 32
+- [Orders and the catalogue](#orders-and-the-catalogue): 85
+- [Planning and repair](#planning-and-repair): 103
+- [Products on the ground](#products-on-the-ground): 50
+- [Retries and the API](#retries-and-the-api): 56
+- [Schedules and outages](#schedules-and-outages): 12
+- [Security](#security): 28
+- [The check and the tests](#the-check-and-the-tests): 46
+- [The console and reports](#the-console-and-reports): 35
+- [The object store and expiry](#the-object-store-and-expiry): 34
 
 ## Backup and restore
 
@@ -28,6 +28,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 |---|---|
 | [A backup dropped the captures of a job that had just expired](a-backup-dropped-an-expired-jobs-captures.md) | Lost data |
 | [A cluster whose bundles were lost could not be restored](no-restore-without-the-bundles.md) | Lost data |
+| [A flipped bit in an event log made a restore drop products](a-flipped-bit-in-a-log-expired-products.md) | Lost data |
 | [A later accepted loss kept the wrong segments](each-loss-was-judged-apart.md) | Lost data |
 | [A product that was left out of one backup stayed out of every increment](a-product-that-was-left-out-stayed-out.md) | Lost data |
 | [A restore after an accepted loss dropped a spared product](a-found-again-product-left-the-spared-ones.md) | Lost data |
@@ -53,6 +54,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Foreign records won a recovery](foreign-records-won-a-recovery.md) | Lost data |
 | [Restores and upgrades trusted too much](restores-and-upgrades-trusted-too-much.md) | Lost data |
 | [`--reuse` ignored the folders that an increment rests on](reuse-ignored-an-increments-earlier-folders.md) | Lost data |
+| [A disk from before the backup gave a restore its token](an-earlier-era-gave-a-restore-its-token.md) | Other broken promise |
 | [A forgotten product kept out the next large product of its key](a-forgotten-product-kept-out-the-next.md) | Other broken promise |
 | [A product that could not be read in the earlier backup stopped the next](an-unreadable-product-stopped-a-backup.md) | Other broken promise |
 | [A store that was gone for good blocked every restore with disks](a-lost-store-blocked-every-restore.md) | Other broken promise |
@@ -71,6 +73,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A nameless backup took any folder](a-nameless-backup-took-any-folder.md) | Wrong answer |
 | [A new job was delivered with a forgotten job's product](forgotten-job-s-product-was-delivered.md) | Wrong answer |
 | [A product's platform lost its title in a restore](platform-lost-its-title.md) | Wrong answer |
+| [A proxy that reached no site was taken for one](a-proxy-was-taken-for-a-site.md) | Wrong answer |
 | [A restore guessed that the fleet file was unchanged](a-restore-guessed-the-fleet-file.md) | Wrong answer |
 | [A restore guessed which job of a key was the later](restore-guessed-the-later-job.md) | Wrong answer |
 | [A restore invented jobs for refusals and quotes](restore-invented-jobs.md) | Wrong answer |
@@ -92,21 +95,27 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A fault passed for lateness, and its job was late with no event](fault-passed-for-lateness.md) | Other broken promise |
 | [A job was named for a wait from before the fault](named-for-a-wait-before-the-fault.md) | Other broken promise |
 | [A job was refused for a crowd that came before it](a-crowd-counted-against-every-job.md) | Other broken promise |
+| [A lag of two seconds cost a capture its window, and no overrun was logged](a-short-lag-cost-a-capture-its-window.md) | Other broken promise |
 | [A reader blamed the site that waited](a-reader-blamed-the-site-that-waited.md) | Other broken promise |
 | [A reader failed with its source, and no failure named it](a-reader-failed-unnamed-with-its-source.md) | Other broken promise |
 | [A restart that named no job](a-restart-that-named-no-job.md) | Other broken promise |
+| [A restarted relay named no job](a-restarted-relay-named-no-job.md) | Other broken promise |
 | [A slow plan made the leader forget the outage that its job had waited out](slow-plan-hid-an-outage.md) | Other broken promise |
 | [A try that had waited at the leader was taken for trouble on the ground](wait-at-the-leader-blamed.md) | Other broken promise |
+| [A try that its site sent again was taken for a fault of two sites](a-resent-try-was-not-recognised.md) | Other broken promise |
 | [An outage put a job off until the next morning, and nothing was logged](start-put-off-unlogged.md) | Other broken promise |
 | [Each change of an incident logged all of its evidence again](incidents-logged-their-evidence-again.md) | Other broken promise |
-| [Room is called taken after it is free again (open)](room-is-called-taken-after-it-is-free.md) | Other broken promise |
 | [Room that was taken while a job closed](room-taken-while-a-job-closes.md) | Other broken promise |
+| [Room was called taken after it was free again](room-is-called-taken-after-it-is-free.md) | Other broken promise |
 | [Stations that stood still were blamed for a missing copy](standing-stations-were-blamed-for-a-copy.md) | Other broken promise |
 | [Taken room had no cause that the check accepted](taken-room-had-no-true-cause.md) | Other broken promise |
+| [The distance between stations was taken for a fault](distance-was-taken-for-a-fault.md) | Other broken promise |
 | [The leader before the last was not named](leader-before-last-not-named.md) | Other broken promise |
+| [The pool's own seconds were put down to a fault](the-pools-own-seconds-were-put-down-to-a-fault.md) | Other broken promise |
 | [A failed contact counted against a piece's earlier hops](a-detour-blamed-its-earlier-hops.md) | Wrong answer |
 | [A guessed wait was stated as a fact](a-guessed-wait-was-stated-as-a-fact.md) | Wrong answer |
 | [A healthy leader doubted its own admissions](a-plain-station-put-admissions-in-doubt.md) | Wrong answer |
+| [A job that failed for its slow steps blamed healthy nodes](a-slow-job-blamed-healthy-nodes.md) | Wrong answer |
 | [A late command was put down to its satellite](a-late-command-blamed-its-satellite.md) | Wrong answer |
 | [A plan that broke while no site led named no site](a-break-without-a-leader-named-no-site.md) | Wrong answer |
 | [A site that woke from a pause blamed every site](a-woken-site-blamed-every-site.md) | Wrong answer |
@@ -118,7 +127,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Lost messages were no fault](lost-messages-were-no-fault.md) | Wrong answer |
 | [Short delays added up, and no overrun was logged](short-delays-added-up-unlogged.md) | Wrong answer |
 | [The route of a piece that was only late was blamed](late-pieces-blamed-their-routes.md) | Wrong answer |
-| [Two broken links look like an outage](two-broken-links-look-like-an-outage.md) | Wrong answer |
+| [Two broken links looked like an outage](two-broken-links-look-like-an-outage.md) | Wrong answer |
 
 ## Changes of the fleet
 
@@ -200,6 +209,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [The clock ran on without a frozen or slow host](clock-runs-without-its-host.md) | Security hole, crash or hang |
 | [The clock sped up while nodes were stuck](clock-ran-on-past-a-stuck-node.md) | Security hole, crash or hang |
 | [A clock that was a little ahead expired products early](a-fast-clock-expired-products-early.md) | Wrong answer |
+| [A clock that was seconds behind still dated backups and judged links](a-slow-clock-judged-links.md) | Wrong answer |
 | [A wrong clock failed plug-ins, expired pieces, and dated backups, the trail and links](wrong-clocks-decided-and-dated.md) | Wrong answer |
 | [Silent sites vouched for a wrong clock](silent-sites-vouched-for-a-wrong-clock.md) | Wrong answer |
 | [The fleet's description went by a wrong clock](the-fleets-description-went-by-a-wrong-clock.md) | Wrong answer |
@@ -215,6 +225,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A large product was never copied over a slow network](no-copy-over-a-slow-network.md) | Lost data |
 | [A late piece was confirmed unread](a-late-piece-was-confirmed-unread.md) | Lost data |
 | [A lost copy waited for the job records](a-lost-copy-waited-for-the-records.md) | Lost data |
+| [A new label made a wrong read of a small piece last](a-new-label-spoiled-a-piece.md) | Lost data |
 | [A saved capture that was never used](saved-capture-never-used.md) | Lost data |
 | [Bookings crowded out the replacement of a lost copy](bookings-crowded-out-a-lost-copy.md) | Lost data |
 | [No spare was made if one of the two holders was a station](no-spare-beside-a-station.md) | Lost data |
@@ -294,7 +305,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Seconds of read errors stopped the fleet for good](read-errors-lost-the-records.md) | Lost data |
 | [Sites on old disks forgot jobs, and raised no alarm](old-disks-raised-no-alarm.md) | Lost data |
 | [The advice to put old folders back lost the newer products](advice-replaced-two-sites-at-once.md) | Lost data |
-| [A consent to a loss lapses if a site stalls](a-consent-lapses-in-a-stall.md) | Other broken promise |
+| [A consent to a loss lapsed when a site stalled](a-consent-lapses-in-a-stall.md) | Other broken promise |
 | [A salvage left its own files in the way](a-salvage-left-its-own-files-in-the-way.md) | Other broken promise |
 | [Five new sites once made no snapshot in two minutes](five-sites-once-made-no-snapshot.md) | Other broken promise |
 | [No site served while etcd's leader could send only small packets](etcd-leader-sent-only-small-packets.md) | Other broken promise |
@@ -316,6 +327,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Makers of contact tables crashed when their drafts were deleted](table-makers-lost-their-drafts.md) | Security hole, crash or hang |
 | [One cancelled job stopped all archiving](one-draining-job-stopped-archiving.md) | Security hole, crash or hang |
 | [One short write made a record unreadable](short-write-in-a-record.md) | Security hole, crash or hang |
+| [One site's full disk kept the fleet down after an upgrade](a-full-disk-stopped-the-upgrade.md) | Security hole, crash or hang |
 | [Other control sites started on old folders](other-sites-on-old-folders.md) | Security hole, crash or hang |
 | [Slow disks stopped all admission and delivery](slow-disks-stopped-ground-control.md) | Security hole, crash or hang |
 | [Two seconds of a full disk ended `overfly up`](full-disk-ends-the-launcher.md) | Security hole, crash or hang |
@@ -340,6 +352,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A link is planned at a rate that no contact carries](a-link-may-be-faster-than-a-contact.md) | Other broken promise |
 | [A site whose sockets were deleted answered 503 for ever](a-site-lost-its-sockets.md) | Other broken promise |
 | [Every node carried 200,000 needless plugs](plugs-that-never-ended.md) | Other broken promise |
+| [Fleets were accepted whose real bytes no host could carry](fleets-that-no-host-could-carry.md) | Other broken promise |
 | [Ordinary elements and contact plans were refused](ordinary-elements-and-plans-were-refused.md) | Other broken promise |
 | [`cluster update` overwrote the only bundles with which jobs could end](update-overwrote-the-bundles.md) | Other broken promise |
 | [A damaged kernel crashed every later process](a-damaged-kernel-crashed-every-later-process.md) | Security hole, crash or hang |
@@ -367,6 +380,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 |---|---|
 | [Damage to the cached coasts reached running nodes](coasts-were-mapped.md) | Lost data |
 | [A detector failed at the cost that its trial gave](tried-detector-failed-at-a-coarser-resolution.md) | Other broken promise |
+| [A detector's allowance shrank with its pixels](a-detectors-allowance-shrank-with-its-pixels.md) | Other broken promise |
 | [A plug-in could not fill the grid that it was given](plug-in-grid-too-large.md) | Other broken promise |
 | [A plug-in with a counter was told that it needs near infrared](a-plug-ins-state-passed-for-near-infrared.md) | Other broken promise |
 | [A plug-in with short-lived threads was charged twice for its time](ended-thread-counted-as-sleep.md) | Other broken promise |
@@ -397,6 +411,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A fine product showed change between equal scenes](a-fine-product-showed-change.md) | Wrong answer |
 | [A grey clearing was taken for haze, and never marked](a-grey-clearing-was-taken-for-haze.md) | Wrong answer |
 | [A hole in a `change` counted as seen](a-hole-in-a-change-counted-as-seen.md) | Wrong answer |
+| [A joined `change` called a failed part "not ordered"](a-joined-change-called-a-failed-part-not-ordered.md) | Wrong answer |
 | [A joined picture had a line of green as near infrared](a-join-had-a-line-of-green-as-near-infrared.md) | Wrong answer |
 | [A joined picture had classes that no part had](joined-picture-was-resampled.md) | Wrong answer |
 | [A limit on cloud passed where there was no weather](a-limit-on-cloud-passed-without-weather.md) | Wrong answer |
@@ -406,6 +421,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A mosaic with measured infrared passed for partly green](measured-mosaic-passed-for-green.md) | Wrong answer |
 | [A narrow area was smeared](a-narrow-area-was-smeared.md) | Wrong answer |
 | [A narrow change between two captures of one job was a hole](a-narrow-change-between-two-captures-was-a-hole.md) | Wrong answer |
+| [A plug-in lost the measured near infrared of a mixed tile](a-plug-in-lost-measured-near-infrared.md) | Wrong answer |
 | [A plug-in that drops single pixels still ran on green](a-plug-in-that-drops-specks-ran-on-green.md) | Wrong answer |
 | [A plug-in's layers missed the ordered resolution](layers-missed-the-ordered-resolution.md) | Wrong answer |
 | [A plug-in's mask and an infinite `--from` were dropped without a word](mask-and-infinity-dropped.md) | Wrong answer |
@@ -420,10 +436,12 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A standing `change` forgot its last product](a-standing-change-forgot-its-last-product.md) | Wrong answer |
 | [A stated scale hid Sentinel-2's offset](a-scale-hid-the-offset.md) | Wrong answer |
 | [A stopped step process failed its job, and a plug-in was blamed](stopped-step-process.md) | Wrong answer |
+| [A strip under cloud went back to the wrong tile's time](a-strip-under-cloud-had-the-wrong-baseline.md) | Wrong answer |
 | [A tile over two earlier ones looked back to one time](a-tile-had-one-baseline.md) | Wrong answer |
 | [An earlier look was judged by the present job's terms](a-look-was-judged-by-the-present-job.md) | Wrong answer |
 | [An edit with the same resolution began a new series](an-unchanged-resolution-began-a-new-series.md) | Wrong answer |
 | [An older mosaic without infrared passed for measured](older-mosaic-passed-for-measured.md) | Wrong answer |
+| [Another angle made single pixels of an old change new](another-angle-made-old-change-new.md) | Wrong answer |
 | [Bright ground showed an old change](bright-ground-showed-an-old-change.md) | Wrong answer |
 | [Bright roofs showed an old change](roofs-showed-an-old-change.md) | Wrong answer |
 | [Change between unlike scenes](change-between-unlike-scenes.md) | Wrong answer |
@@ -439,9 +457,11 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Small clouds in an earlier scene showed as growth](small-clouds-showed-as-growth.md) | Wrong answer |
 | [Some results of plug-ins were delivered, and then described wrongly](plug-in-results-described-wrongly.md) | Wrong answer |
 | [The ground between a capture's clouds showed change](ground-between-clouds-showed-change.md) | Wrong answer |
+| [The rim of a stated cloud was marked as change](a-stated-clouds-rim-was-change.md) | Wrong answer |
 | [`--new` marks a change again once the product that first showed it is removed](a-last-look-goes-with-its-product.md) | Wrong answer |
 | [`--since KEY` looked back to that product's first capture for every tile](since-took-the-first-capture.md) | Wrong answer |
 | [`--since KEY` marked again what a late capture or a shared tile had shown](since-took-the-planned-times.md) | Wrong answer |
+| [`--since` goes by the boxes of captures, and not by their outlines (open)](since-goes-by-boxes-and-not-outlines.md) | Wrong answer |
 | [`change` by night reported lost vegetation](change-by-night.md) | Wrong answer |
 | [`change` compared a scene with its neighbour](change-against-a-neighbour.md) | Wrong answer |
 | [`change` found changes between equal scenes](equal-scenes-showed-change.md) | Wrong answer |
@@ -461,6 +481,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A change of leader kept a job for an hour past its grace](a-handover-kept-a-job-for-an-hour.md) | Other broken promise |
 | [A job's wait for its first plan was lost with its leader](wait-for-a-plan-lost-with-its-leader.md) | Other broken promise |
 | [A new leader booked energy that an ended job had spent](new-leader-forgot-spent-energy.md) | Other broken promise |
+| [A new leader dropped the telemetry that was sent to it again](a-new-leader-dropped-resent-telemetry.md) | Other broken promise |
 | [A new leader forgot what satellites had found](new-leader-forgot-verdicts.md) | Other broken promise |
 | [A new leader gave up on a sound station at once](new-leader-gave-up-on-a-station-at-once.md) | Other broken promise |
 | [A new leader takes a released input for lost](a-new-leader-takes-a-released-input-for-lost.md) | Other broken promise |
@@ -477,6 +498,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A site kept the memory of every term that it had led](memory-of-ended-terms.md) | Security hole, crash or hang |
 | [A site that could send but not receive took the lead and kept it](deaf-site-leads.md) | Security hole, crash or hang |
 | [A starved sequencer lost its term with no fault](a-starved-sequencer-lost-its-term.md) | Security hole, crash or hang |
+| [A station restarted when its stand-in was killed](a-killed-stand-in-restarted-its-station.md) | Security hole, crash or hang |
 | [A station that had been busy took all others for silent](a-lag-looked-like-silence.md) | Security hole, crash or hang |
 | [A wait for a source outlived its term](a-wait-for-a-source-outlived-its-term.md) | Security hole, crash or hang |
 | [Collecting an ended term crashed its site](a-collected-term-crashed-its-site.md) | Security hole, crash or hang |
@@ -491,6 +513,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | bug | harm |
 |---|---|
 | [A download overwrote the user's own STAC file](download-overwrote-a-stac-search.md) | Lost data |
+| [A coast of thousands of islands takes too long to cut](a-coast-of-islands-took-too-long.md) | Other broken promise |
 | [A desk that was the clerk for a second time ignored a receiver's `Retry-After`](former-clerk-ignored-a-rest.md) | Other broken promise |
 | [A fair share at one place held up all others](a-share-at-one-place-held-up-all.md) | Other broken promise |
 | [A finer resolution failed every period](a-finer-resolution-failed-every-period.md) | Other broken promise |
@@ -499,7 +522,9 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A large order got 503 at each site in turn](large-order-was-cut-at-each-site.md) | Other broken promise |
 | [A large part kept out small ones](a-large-part-kept-out-small-ones.md) | Other broken promise |
 | [A monthly order skipped the short months](a-monthly-order-skipped-short-months.md) | Other broken promise |
+| [A part failed with its cell once its order's wait was over](a-cell-failed-after-the-longest-wait.md) | Other broken promise |
 | [A part for three days later failed with its cell](a-later-part-failed-with-its-cell.md) | Other broken promise |
+| [A part's cells are booked, and then cancelled](cells-are-booked-and-then-cancelled.md) | Other broken promise |
 | [A quota missed the captures of cells](a-quota-missed-the-captures-of-cells.md) | Other broken promise |
 | [A satellite that was down for minutes failed an order](a-satellite-that-was-down-failed-an-order.md) | Other broken promise |
 | [An order link that got 422](an-order-link-that-got-422.md) | Other broken promise |
@@ -533,6 +558,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A client's wait shortened an order's fixed dates](a-wait-shortened-fixed-dates.md) | Wrong answer |
 | [A closed line lost its corridor](a-closed-line-lost-its-corridor.md) | Wrong answer |
 | [A damaged index hid products](a-damaged-index-hid-products.md) | Wrong answer |
+| [A dry run left out its owner's waiting orders](a-dry-run-left-out-its-owners-waiting-orders.md) | Wrong answer |
 | [A dry run passed over its schedule](a-dry-run-passed-over-its-schedule.md) | Wrong answer |
 | [A job and an order took one key, and the commands gave the job's product](a-job-hid-an-order.md) | Wrong answer |
 | [A joined change was listed as a mosaic](joined-change-was-listed-as-a-mosaic.md) | Wrong answer |
@@ -550,6 +576,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A standing order opened an hour off](a-standing-order-opened-an-hour-off.md) | Wrong answer |
 | [After joining a team, one's own key counted as taken](joining-a-team-took-ones-own-key.md) | Wrong answer |
 | [An area narrower than a pixel vanished](narrow-areas-vanished.md) | Wrong answer |
+| [An old change was marked as new when its last look could not be read](old-change-was-new-without-its-last-look.md) | Wrong answer |
 | [An order was delivered though its job was forgotten](order-delivered-though-its-job-was-forgotten.md) | Wrong answer |
 | [An order was taken for a window that was too far off](an-order-was-taken-for-a-window-too-far-off.md) | Wrong answer |
 | [An order's `--not-before` began again for each part that had waited](not-before-began-again-for-each-part.md) | Wrong answer |
@@ -581,6 +608,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A cancellation missed a pass that new orbits had trimmed](a-cancellation-missed-a-trimmed-pass.md) | Other broken promise |
 | [A chain of slow steps was booked with all of its margin or none](slow-chain-had-all-its-margin-or-none.md) | Other broken promise |
 | [A chain of slow steps was cut short in slots that were its own](slow-chain-was-cut-in-its-own-slots.md) | Other broken promise |
+| [A cloudy job was taken for one that only sought a sooner plan](a-cloudy-job-was-taken-for-one-that-sought-a-sooner-plan.md) | Other broken promise |
 | [A command took a closing contact](a-command-took-a-closing-contact.md) | Other broken promise |
 | [A crosslink could be cancelled while only an unsaved change had freed it](a-link-was-cancelled-under-an-unsaved-change.md) | Other broken promise |
 | [A delivery waited for a planner](a-delivery-waited-for-a-planner.md) | Other broken promise |
@@ -593,14 +621,18 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A late command revived a job that had ended](late-command-revived-a-job.md) | Other broken promise |
 | [A later job's empty command was ignored](an-empty-command-was-ignored.md) | Other broken promise |
 | [A lie about lag lifted a job's limit on reruns](a-lie-about-lag-lifted-the-limit-on-reruns.md) | Other broken promise |
+| [A lost capture held its job until after the deadline](a-lost-capture-held-its-job-for-days.md) | Other broken promise |
 | [A low battery's cause was left out, or told wrongly](low-battery-was-told-wrongly.md) | Other broken promise |
+| [A moved source left its reader without a plan](a-moved-source-left-its-reader-without-a-plan.md) | Other broken promise |
 | [A new job was taken for one that had ended](a-new-job-taken-for-an-ended-one.md) | Other broken promise |
 | [A plan did not allow for its own commands](slow-uplink.md) | Other broken promise |
 | [A postponed step took a slot of its own job](a-postponed-step-took-its-own-jobs-slot.md) | Other broken promise |
+| [A precaution cost a shared tile an hour](a-precaution-cost-a-shared-tile-an-hour.md) | Other broken promise |
 | [A reader has no plan after its source has moved](a-reader-has-no-plan-after-its-source-has-moved.md) | Other broken promise |
 | [A reader is admitted on a product that is out of reach](a-reader-is-admitted-on-a-product-out-of-reach.md) | Other broken promise |
 | [A reader was admitted on a source that had no plan](a-reader-was-admitted-on-a-source-without-a-plan.md) | Other broken promise |
 | [A reader was planned with an input of no size](a-reader-was-planned-with-an-input-of-no-size.md) | Other broken promise |
+| [A relay points for a withdrawn pass, and another job loses its own (open)](a-relay-pointed-for-a-withdrawn-pass.md) | Other broken promise |
 | [A repair booked room for data that had gone](a-repair-booked-room-for-data-that-had-gone.md) | Other broken promise |
 | [A repair forgot that a plug-in had failed](a-repair-forgot-a-failed-plug-in.md) | Other broken promise |
 | [A repair withdrew a pass that its satellite still pointed for](pass-withdrawn-from-its-station.md) | Other broken promise |
@@ -615,19 +647,23 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A station forgot its booked passes when it restarted](a-station-forgot-its-booked-passes.md) | Other broken promise |
 | [A step that a pause had suspended took a later job's slot](suspended-step-took-a-slot.md) | Other broken promise |
 | [A step that kept to its figure was logged as slow](slow-step-kept-to-its-figure.md) | Other broken promise |
+| [A step that outlasted its slot was begun again until its job failed](an-overrunning-step-was-begun-again.md) | Other broken promise |
 | [After a host was replaced, jobs were refused for low batteries that were not low](assumed-charge-was-called-a-low-battery.md) | Other broken promise |
 | [After a step of its clock, a shard took no submissions](a-step-looked-like-a-backlog.md) | Other broken promise |
 | [An announced outage made a reader late](an-announced-outage-made-a-reader-late.md) | Other broken promise |
+| [An announced outage was logged as a missed contact](an-announced-outage-missed-a-contact.md) | Other broken promise |
 | [An early delivery left a booked pass unanswered](an-early-delivery-left-a-pass-unanswered.md) | Other broken promise |
 | [An expired job ran its attempts again](an-expired-job-ran-its-attempts-again.md) | Other broken promise |
 | [An idle cluster refused jobs for low batteries that were not low](slack-was-called-a-low-battery.md) | Other broken promise |
 | [An order was refused if its next daylight was over two days off](daylight-was-sought-for-two-days.md) | Other broken promise |
+| [An outage of the object store bred repairs](a-stores-outage-bred-repairs.md) | Other broken promise |
 | [Every report made the leader go over its whole job again](every-report-redid-the-job.md) | Other broken promise |
 | [Jobs rode on exposures that a refit had outdated](a-ride-on-an-outdated-exposure.md) | Other broken promise |
 | [Jobs that were booked just after a host was replaced were hours late](lost-gauge-outran-the-slack.md) | Other broken promise |
 | [Lagging satellites used up a job's tries](lagging-satellites-used-up-a-jobs-tries.md) | Other broken promise |
 | [Link time was taken and not used](link-time-was-taken-and-not-used.md) | Other broken promise |
 | [New urgent jobs took every turn that the repairs were waiting for](urgent-jobs-took-the-repairs-turns.md) | Other broken promise |
+| [One lost pass causes several repairs (open)](one-lost-pass-caused-several-repairs.md) | Other broken promise |
 | [One repair after another booked a processor that was behind](repairs-booked-a-busy-processor.md) | Other broken promise |
 | [One site's repair stopped all admission](a-repair-stopped-admission.md) | Other broken promise |
 | [Only one end heard in time of a cancelled crosslink](one-end-heard-of-a-cancelled-crosslink.md) | Other broken promise |
@@ -636,9 +672,12 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Repairs sent pieces to the same full station again and again](repairs-went-back-to-a-full-station.md) | Other broken promise |
 | [Slack got a retake refused](slack-refused-a-retake.md) | Other broken promise |
 | [Storage logged as a new plan](storage-logged-as-a-plan.md) | Other broken promise |
+| [The bound kept out a job that would start only the next day](the-bound-kept-out-a-job-that-waits-for-its-captures.md) | Other broken promise |
 | [The check counted no energy for a contact that only one end pointed for](unanswered-contacts-were-free.md) | Other broken promise |
+| [The jobs of an exposure barred each other's repairs](the-jobs-of-an-exposure-barred-each-other.md) | Other broken promise |
 | [What had been learned was applied to a corrected figure](learned-for-another-figure.md) | Other broken promise |
 | [A cloudy job that outlived its window](cloudy-job-outlived-its-window.md) | Security hole, crash or hang |
+| [A cluster's contacts came up late, and it collapsed at the day's peak](contacts-came-up-late-and-the-fleet-collapsed.md) | Security hole, crash or hang |
 | [A control bundle went in a circle between two cancelled contacts](loop-between-cancelled-contacts.md) | Security hole, crash or hang |
 | [A job that was slow to plan never got an answer](slow-to-plan.md) | Security hole, crash or hang |
 | [A node that was paused while it cached contacts hung its host](paused-contact-cache.md) | Security hole, crash or hang |
@@ -649,6 +688,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Repairs put off for hours](repairs-put-off-for-hours.md) | Security hole, crash or hang |
 | [Satellites crashed after an accepted loss that forgot nodes which had joined](a-router-kept-forgotten-tables.md) | Security hole, crash or hang |
 | [The shortest horizon hung the planner](shortest-horizon-hung.md) | Security hole, crash or hang |
+| [A counter-offer was refused when it was taken at once](an-offer-had-no-plan.md) | Wrong answer |
 | [A job that could never be captured was on time for hours](a-job-that-could-never-be-captured-was-on-time.md) | Wrong answer |
 | [A job that would just fit a small store got a false reason](small-store-reason.md) | Wrong answer |
 | [A job was refused, as the way to a station was overlooked](way-to-a-station-was-overlooked.md) | Wrong answer |
@@ -700,10 +740,12 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A delivery waited because its site was blamed for another job](delivery-waited-for-a-doubt.md) | Other broken promise |
 | [A download that ended early kept its part](a-download-that-ended-early-kept-its-part.md) | Other broken promise |
 | [A download that one site fetched from another ignored the line](download-ignored-the-line.md) | Other broken promise |
+| [A fetched copy of a product is stored however long it has lain unread (open)](a-fetched-copy-lay-unread.md) | Other broken promise |
 | [A job failed because its two product sites did not hear the station that had its product](product-sites-did-not-hear-a-station.md) | Other broken promise |
 | [A lost product kept its sites unready](a-lost-product-kept-sites-unready.md) | Other broken promise |
 | [A lost product was taken for a slow one until after the deadline](lost-product-taken-for-slow.md) | Other broken promise |
 | [A lost site's products waited twice for their slots, and overtook each other](lone-copies-waited-twice-and-overtook-each-other.md) | Other broken promise |
+| [A site that had just woken logged a preview that was gone](previewed-after-a-pause.md) | Other broken promise |
 | [A stand-in kept its unfinished copies](a-stand-in-kept-its-unfinished-copies.md) | Other broken promise |
 | [Copies made during an outage stayed for ever](surplus-products-stayed.md) | Other broken promise |
 | [Copies took the room of an admitted job](copies-took-the-room-of-an-admitted-job.md) | Other broken promise |
@@ -743,6 +785,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [The client misread answers](the-client-misread-answers.md) | Other broken promise |
 | [The pool of a run forgot an order's first try](the-pool-forgot-a-first-try.md) | Other broken promise |
 | [Too many signs of life](too-many-signs-of-life.md) | Other broken promise |
+| [Two needless 503s in an overload](two-needless-503s.md) | Other broken promise |
 | [Two paced files of one analyst gave jobs up for each other's quota](two-paced-files-gave-jobs-up.md) | Other broken promise |
 | [Unread streams of changes took gigabytes](unread-streams-took-gigabytes.md) | Other broken promise |
 | [A client that ignored `Retry-After` delayed everybody](turning-away-took-the-processor.md) | Security hole, crash or hang |
@@ -761,6 +804,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A first submission was called a repeat](a-first-submission-was-called-a-repeat.md) | Wrong answer |
 | [A host that an upgrade had missed made commands blame the URL](a-missed-host-made-commands-blame-the-url.md) | Wrong answer |
 | [A job in a batch started later than it had asked](a-batch-counted-from-each-turn.md) | Wrong answer |
+| [A job started before its first try, after the whole host had been frozen](a-job-started-early-after-its-host-had-frozen.md) | Wrong answer |
 | [A job that was sent again started late](a-resent-job-started-late.md) | Wrong answer |
 | [A job that was turned away starts before its first try](a-job-starts-before-its-first-try.md) | Wrong answer |
 | [A job with other baselines passed for a repeat](other-baseline-boxes-passed-for-a-repeat.md) | Wrong answer |
@@ -784,6 +828,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 |---|---|
 | [A plan used a contact that opened during a planned outage](contact-opened-in-an-outage.md) | Other broken promise |
 | [Denials that were over counted against the limit](past-denials-counted.md) | Other broken promise |
+| [Jobs for days ahead asked for a plan every five minutes](jobs-for-days-ahead-asked-every-five-minutes.md) | Other broken promise |
 | [A forecast with a vanishing step crashed planners](forecast-with-vanishing-cells.md) | Security hole, crash or hang |
 | [Nodes read the user's own GRIB file](the-weather-was-the-users-file.md) | Security hole, crash or hang |
 | [A follower of the schedules missed passes](a-follower-missed-passes.md) | Wrong answer |
@@ -803,6 +848,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A certificate that no client accepts was taken](a-certificate-that-no-client-accepts-was-taken.md) | Other broken promise |
 | [A new first token ended every link](new-token-ended-every-link.md) | Other broken promise |
 | [No quota counted a job's own size](no-quota-counted-a-jobs-own-size.md) | Other broken promise |
+| [The sign-outs of a token stay in the records after the token has gone](sign-outs-outlive-their-token.md) | Other broken promise |
 | [A control bundle could be replayed after a restart](control-bundle-replayed-after-restart.md) | Security hole, crash or hang |
 | [A first token that had been replaced could still sign warrants, seals and marks](replaced-token-still-signed.md) | Security hole, crash or hang |
 | [A flood of TLS handshakes deposed the leader](handshakes-deposed-the-leader.md) | Security hole, crash or hang |
@@ -832,21 +878,32 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 |---|---|
 | [A copy that was set aside could excuse a late job](set-aside-excused-a-late-job.md) | Lost data |
 | [The check passed records that break promise 2](check-missed-lost-copies.md) | Lost data |
+| [A broken stream outlasts its partition, and the check does not know (open)](a-broken-stream-outlasts-its-partition.md) | Other broken promise |
+| [A cut of some links was recorded as a whole partition](a-partial-cut-was-recorded-as-a-partition.md) | Other broken promise |
 | [A host's stop began before its declared fault](a-hosts-stop-began-before-its-declared-fault.md) | Other broken promise |
 | [A merge misordered events of one time](merge-misordered-events-of-one-time.md) | Other broken promise |
 | [A simulated station that was busy for a moment lost a booked pass](a-busy-simulated-station-lost-a-booked-pass.md) | Other broken promise |
+| [A station that was killed while it stood still was blamed for a missing copy](a-station-that-died-standing-had-no-excuse.md) | Other broken promise |
 | [A test of Ctrl-C failed in a background shell](ctrl-c-test-in-a-background-shell.md) | Other broken promise |
 | [A test passed only on a slow host](a-test-passed-only-on-a-slow-host.md) | Other broken promise |
+| [Short hold-ups were no overrun in the simulation](short-hold-ups-were-no-overrun.md) | Other broken promise |
 | [The check did not see that an erased satellite had forgotten a contact](the-check-missed-a-forgotten-contact.md) | Other broken promise |
+| [The check excused any late fault by an overrun, and let a failure name any site](the-check-took-any-overrun-and-any-site-as-an-excuse.md) | Other broken promise |
 | [The check excused any pass that an erased satellite missed](the-check-excused-any-missed-pass.md) | Other broken promise |
+| [The check failed a run for another client's job, or for clients that started late](the-check-failed-other-and-late-clients.md) | Other broken promise |
 | [The check missed a loss that came before the slot](check-missed-a-loss-before-the-slot.md) | Other broken promise |
 | [The check missed the election after a partition](the-check-missed-the-election-after-a-partition.md) | Other broken promise |
 | [The check missed three true causes](the-check-missed-true-causes.md) | Other broken promise |
+| [The check overlooked the other side of a partition](the-check-overlooks-a-partitions-other-side.md) | Other broken promise |
 | [The check rejected a real fault of a job that cloud had made late](check-rejected-a-fault-after-cloud.md) | Other broken promise |
 | [The check rejected a true `orbit_changed` if the hardware came back](the-check-forgot-hardware-that-came-back.md) | Other broken promise |
+| [The check took a difference of clocks for lost copies](the-check-took-clocks-for-lost-copies.md) | Other broken promise |
 | [The fortnight recorded contacts that were not flown](the-fortnight-recorded-contacts-that-were-not-flown.md) | Other broken promise |
+| [The pool's tests missed a lost discard, and hardly met its default policy](the-pools-tests-missed-a-lost-discard.md) | Other broken promise |
 | [The record understated the room that a plan had booked](the-record-understated-booked-room.md) | Other broken promise |
 | [The swarm followed a refit and a skewed clock only by half](the-swarm-modelled-two-changes-by-half.md) | Other broken promise |
+| [The swarm played a fleet without keys](the-swarm-had-no-keys.md) | Other broken promise |
+| [The swarm took a faster plan after an announced outage for a setback](an-improved-plan-broke-the-calm.md) | Other broken promise |
 | [The swarm waived all of promise 5 in seeds with noise](noise-waived-promise-5.md) | Other broken promise |
 | [Two seeds broke the bound on repairs](two-seeds-broke-the-bound-on-repairs.md) | Other broken promise |
 | [Two tests raced their own fleets](tests-that-raced-their-fleets.md) | Other broken promise |
@@ -871,12 +928,17 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | bug | harm |
 |---|---|
 | [The console said what it did not know](the-console-said-what-it-did-not-know.md) |  |
+| [A shape that was being drawn was shown near longitude 0](a-drawing-was-shown-at-longitude-0.md) | Other broken promise |
 | [The job page misled](the-job-page-misled.md) | Other broken promise |
+| [The pill said live while a plain station or a host was down](the-pill-said-live-with-a-station-or-host-down.md) | Other broken promise |
 | [The same unexplained incidents were logged hundreds of times](unexplained-incidents-repeated.md) | Other broken promise |
 | [A pause's reason could command a terminal, and two keys had no link](escape-codes-and-dots.md) | Security hole, crash or hang |
 | [A corridor left the line that was drawn](a-corridor-left-the-line-that-was-drawn.md) | Wrong answer |
 | [A job that can no longer be captured is said to be on time](a-doomed-job-is-said-to-be-on-time.md) | Wrong answer |
+| [A job that took a detour had no setback in its record](a-detour-was-no-setback.md) | Wrong answer |
+| [A shape that was let go beside the map was not quoted again](a-drag-that-left-the-map-never-ended.md) | Wrong answer |
 | [A slow step counted as a wait for a processor](a-slow-step-was-a-wait-for-a-processor.md) | Wrong answer |
+| [A spared product misled an open console about expiry](a-spared-product-misled-the-console.md) | Wrong answer |
 | [A study of an export lost jobs that the fleet had admitted](an-export-lost-jobs.md) | Wrong answer |
 | [A study of an export took its rate for up to 24 times too low](an-export-diluted-its-rate.md) | Wrong answer |
 | [An analyst's console was live while a control site was down](analysts-console-missed-a-down-site.md) | Wrong answer |
@@ -890,6 +952,8 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [The console showed old figures as live, and an unread list as empty](the-console-called-old-figures-live.md) | Wrong answer |
 | [The map placed orders that it had not quoted](the-map-placed-orders-that-were-not-quoted.md) | Wrong answer |
 | [The map took an old order for a new one, and its own for another's](the-map-took-an-old-order-for-a-new-one.md) | Wrong answer |
+| [The map took an old order for a try that had got no answer](an-old-order-passed-for-an-unanswered-try.md) | Wrong answer |
+| [The sites that stopped last had no incident](sites-that-stopped-last-had-no-incident.md) | Wrong answer |
 | [The status showed partial figures as whole, and the wrong nodes as down](the-status-showed-partial-figures-as-whole.md) | Wrong answer |
 | [The trail blamed an order's owner](the-trail-blamed-an-orders-owner.md) | Wrong answer |
 | [`--purchases` bought a station that `--base` had added](purchases-ignored-the-base.md) | Wrong answer |
@@ -920,6 +984,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Failed reads and deletions raised no alert, and held up all the rest](the-stores-failures-had-no-owner.md) | Lost data |
 | [Nothing noticed that the object store had lost a product](lost-objects-went-unnoticed.md) | Lost data |
 | [Sites with new disks forgot an old store that lacked its objects](new-disks-forgot-an-old-store.md) | Lost data |
+| [A download from a slow object store starved itself](a-download-starved-itself.md) | Other broken promise |
 | [A product expired before its delivery was logged](a-product-expired-before-its-delivery-was-logged.md) | Other broken promise |
 | [A restarted site took back a removed product](a-restarted-site-took-back-a-removed-product.md) | Other broken promise |
 | [An accent in a comment hid the object store's keys](an-accent-hid-the-stores-keys.md) | Other broken promise |
@@ -927,8 +992,11 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Expiry was up to eight hours late](expiry-followed-the-archive.md) | Other broken promise |
 | [One site without the records stopped expiry and archiving](one-site-without-records-stopped-expiry.md) | Other broken promise |
 | [The pool's deletions had no entry, and so no site noticed them](cells-left-the-audit-trail.md) | Other broken promise |
+| [The pool's discards pushed people's entries out of the audit trail](the-pool-pushed-people-out-of-the-trail.md) | Other broken promise |
 | [`--since` failed for a removed product](since-failed-for-a-removed-product.md) | Other broken promise |
 | [A damaged copy kept a site unready although the store had the product](a-damaged-copy-beside-the-store.md) | Security hole, crash or hang |
+| [A new catalogue flooded the object store](a-new-catalogue-flooded-the-store.md) | Security hole, crash or hang |
+| [A replaced site never got its share over a modest link to the object store](slow-reads-from-the-store-never-ended.md) | Security hole, crash or hang |
 | [A reader that the object store held up failed for an unknown cause](a-reader-did-not-name-the-store.md) | Wrong answer |
 | [A wrong object was served as the product](a-wrong-object-was-served.md) | Wrong answer |
 | [The changes called a deleted product expired](a-deleted-product-was-called-expired.md) | Wrong answer |

@@ -10,6 +10,6 @@
 
 **Fix.** Two captures show the same ground only if their boxes also have more than a border in common.
 
-**What is left.** Parts with slanted borders have boxes that overlap, so such a product still goes back to the earliest.
+Parts with slanted borders have boxes that overlap, so such a product still has no layers. It marks nothing again either, since [an overlap whose captures disagree has no data](since-goes-by-boxes-and-not-outlines.md).
 
 **Test.** `test_the_overlap_of_two_tiles_has_the_upper_ones_time_though_another_part_adjoins` in `tests/imaging/test_change_since.py`.

@@ -79,9 +79,11 @@ def test_tiles_that_straddle_the_earlier_ones_mark_only_where_that_product_had_f
     record = replace(history_of(mosaic).record, delivery=Delivery("mosaic", {}, "", 1, captures=captures))
     terms = Terms().since(tiles_in(bare_history(record)))
     result = ordered(fleet, box(10.1, 1, 10.25, 1.05), terms, 4 * DAY_S, draw)
-    column = round((captures[1].bbox[0] - result.grid.lon) / result.grid.lon_per_column)
-    sides = marks(result)[1:-1, 1 : column - 1].mean(), marks(result)[1:-1, column + 1 : -1].mean()
+    overlap = captures[1].bbox[0], captures[0].bbox[2]
+    first, last = (round((it - result.grid.lon) / result.grid.lon_per_column) for it in overlap)
+    sides = marks(result)[1:-1, 1 : first - 1].mean(), marks(result)[1:-1, last + 1 : -1].mean()
     assert sides == ((1, 0) if is_later_on_top else (0, 1)) and result.has_data.mean() > 0.95
+    assert not result.has_data[:, first:last].any()
 
 
 def test_a_box_of_the_baseline_may_cross_the_antimeridian() -> None:

@@ -110,8 +110,8 @@ class ProductCalls(JobCalls):
         """Return `terms` with which a "change" goes back to a time, or to the product with that key.
 
         The product may have been deleted, or have expired. Each pixel goes back to the capture that the product shows
-        of it. Of several captures of the same ground it takes the earliest, and an order with these terms raises
-        `InputError` if those are over a day apart.
+        of it. There is no data where captures overlap and the ground changed between them. An order with these terms
+        raises `InputError` if two captures of the same ground are over a day apart.
         """
         from overfly.orders import baselines  # loads GEOS, which most calls can do without
 

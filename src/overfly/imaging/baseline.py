@@ -1,6 +1,5 @@
 """Draws the ground with which `change` compares a capture."""
 
-import math
 from collections.abc import Callable, Sequence
 from functools import partial
 from typing import TypeVar
@@ -8,17 +7,16 @@ from typing import TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from overfly.imaging.camera import Cloudiness, Earth, window_of
-from overfly.imaging.clouds import is_cloud
-from overfly.imaging.grid import Grid, lon_stretch
-from overfly.imaging.raster import Raster, Shot, Words, as_pixels, blank
+from overfly.imaging.camera import Earth, window_of
+from overfly.imaging.grid import Grid
+from overfly.imaging.raster import Raster, Shot, Words, blank
 from overfly.imaging.rims import Borrowed
-from overfly.imaging.vegetation import differs, summed
+from overfly.imaging.vegetation import differs
 from overfly.imaging.windows import Box, centres, covered_by, part_of
+from overfly.model.jobs.job_format import MIN_OUTLINE_DEG
 
-_HOLES_REACH_DEG, _HOLES_GRAIN_DEG = 0.012, 0.0005
-"""A mask cuts out a few pixels round a cloud, which at the usual resolutions is within the first, about 1.3 km. The
-cloud of an earlier capture is looked for in pixels of about the second, unless those of the present one are larger."""
+_INSET_DEG = MIN_OUTLINE_DEG / 3
+"""A window's rim lies so far within it, about 5 m. That is past the margin by which the parts of an order overlap."""
 _Value = TypeVar("_Value", bound=np.generic)
 Past = Callable[[Grid, Shot], Words]
 """Draws the past under a shot, on a grid that may be skewed."""
@@ -36,48 +34,44 @@ def stated_baseline(earth: Earth) -> Past:
         def at(part: Grid, time_s: float) -> Words:
             return ground(part, time_s, shot.time_s)
 
-        return _without_disputed(by_baseline(grid, shot, shot.baseline_s, at), grid, shot, earth, at)
+        return _without_disputed(by_baseline(grid, shot, shot.baseline_s, at), grid, shot, at)
 
     return draw
 
 
-def _without_disputed(
-    past: Words, grid: Grid, shot: Shot, earth: Earth, draw: Callable[[Grid, float], Words]
-) -> Words:
-    """Return `past` with holes where the earlier product may show a lower capture, and that had other vegetation."""
+def _without_disputed(past: Words, grid: Grid, shot: Shot, draw: Callable[[Grid, float], Words]) -> Words:
+    """Return `past` with holes where a shot's boxes overlap, and their times have different vegetation.
+
+    The earlier product may show any of them there. A box says neither where its capture had cloud, nor where its
+    outline ran.
+    """
     if not shot.baseline_boxes:
         return past
-    (lons, lats), upper_s = centres(grid, shot.lon), np.full(past.shape, np.nan)
+    (lons, lats), top_s = _places(grid, shot), np.full(past.shape, np.nan)
     for *bbox, time_s in reversed(shot.baseline_boxes):
-        is_in, is_free = _is_in(bbox, lons, lats), np.isnan(upper_s)
-        for top_s in np.unique(upper_s[is_in & ~is_free]).tolist():
-            box = _box_around(is_under := is_in & (upper_s == top_s))
-            lower = draw(part := part_of(grid, *box), time_s)
-            if (is_other := is_under[box] & (lower != 0) & differs(lower, past[box])).any():
-                past[box][is_other & _may_be_holes(earth, part, top_s)] = 0
-        upper_s[is_in & is_free] = time_s
+        is_in, is_free = _is_in(bbox, lons, lats), np.isnan(top_s)
+        if (is_under := is_in & ~is_free & (top_s != time_s)).any():
+            box = _box_around(is_under)
+            lower = draw(part_of(grid, *box), time_s)
+            past[box][is_under[box] & (lower != 0) & differs(lower, past[box])] = 0
+        top_s[is_in & is_free] = time_s
     return past
-
-
-def _may_be_holes(earth: Earth, grid: Grid, time_s: float) -> NDArray[np.bool_]:
-    """Return the pixels that a capture of that time may lack once it is masked, from any angle."""
-    sides_deg = abs(grid.lat_per_row), abs(grid.lon_per_column) / lon_stretch(grid.lat)
-    step = max(1, int(_HOLES_GRAIN_DEG / max(sides_deg)))
-    rows, columns = (
-        1 + math.ceil(_HOLES_REACH_DEG / max(step * side, _HOLES_GRAIN_DEG / 8)) for side in sides_deg
-    )
-    height, width = -(-grid.height // step) + 2 * rows, -(-grid.width // step) + 2 * columns
-    wider = grid.window(-rows * step, -columns * step, height, width, step)
-    seen = Raster(as_pixels(earth.seen(wider, time_s)), wider, wider.bounds)
-    sky = earth.sky(wider, time_s)
-    is_cloudy = (sky == Cloudiness.CLOUD) | ((sky != Cloudiness.CLEAR) & is_cloud(seen))
-    is_near = summed(is_cloudy | ~seen.has_data, (rows, columns)) > 0
-    return is_near[np.ix_(rows + np.arange(grid.height) // step, columns + np.arange(grid.width) // step)]
 
 
 def _is_in(bbox: Sequence[float], lons: NDArray[np.float64], lats: NDArray[np.float64]) -> NDArray[np.bool_]:
     west, south, east, north = bbox
     return ((lons - west) % 360 <= (east - west) % 360) & (south <= lats) & (lats <= north)
+
+
+def _places(grid: Grid, shot: Shot) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+    """Return the longitudes and latitudes that say which of a shot's boxes each pixel is in.
+
+    A pixel beyond the shot's window is blended into its rim, so it counts as lying there.
+    """
+    area, (lons, lats) = window_of(shot), centres(grid, shot.lon)
+    middle, half = (area.west + area.east) / 2, (area.east - area.west) / 2 - _INSET_DEG
+    east_deg = (lons - middle + 180) % 360 - 180
+    return middle + east_deg.clip(-half, half), lats.clip(area.south + _INSET_DEG, area.north - _INSET_DEG)
 
 
 def _box_around(pixels: NDArray[np.bool_]) -> Box:
@@ -91,7 +85,7 @@ def by_baseline(
     """Return what `draw` gives for each pixel at the time of its box among the shot's, or else at `elsewhere_s`."""
     if not shot.baseline_boxes:
         return draw(grid, elsewhere_s)
-    (lons, lats), times_s = centres(grid, shot.lon), np.full((grid.height, grid.width), elsewhere_s, float)
+    (lons, lats), times_s = _places(grid, shot), np.full((grid.height, grid.width), elsewhere_s, float)
     for *bbox, time_s in shot.baseline_boxes:
         times_s[_is_in(bbox, lons, lats)] = time_s
     picture = None

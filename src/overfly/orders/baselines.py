@@ -3,9 +3,9 @@
 That product's tiles may have been captured hours or days apart, and need not lie as the new ones do. So each new
 capture takes along the boxes and times of the earlier ones under it, and each pixel goes back to the one on top.
 
-A product with several captures of the same ground may show any of them, since cloud decides. Such ground goes back to
-the earliest, which misses no lasting change, but may mark again what the later ones showed. So an order is refused if
-those are more than `MAX_SPAN_S` apart.
+Where captures overlap, the product may show a lower one, through cloud or beside an outline. So the imaging leaves no
+data there if the ground changed between them. Several captures of the same ground go back to the earliest, and an order
+is refused if they are more than `MAX_SPAN_S` apart.
 """
 
 from collections.abc import Iterator, Sequence

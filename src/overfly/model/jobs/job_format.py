@@ -147,7 +147,10 @@ class _CaptureJson(Table, frozen=True):
     before_baseline: bool = False
     """Whether `change` goes back from `baseline_s` by a month or a scene, as it otherwise does from the capture."""
     baseline_boxes: Annotated[tuple[BaselineBox, ...], Meta(max_length=MAX_CAPTURES, description=_BOXES)] = ()
-    """Ground that is compared with another time, as `[west, south, east, north, time_s]`. A later box lies on top."""
+    """Ground that is compared with another time, as `[west, south, east, north, time_s]`. A later box lies on top.
+
+    Where boxes overlap and their times have different vegetation, there is no data.
+    """
     satellite: Annotated[str, Meta(max_length=200)] = ""
     """The only satellite that may take it. Without this, any may."""
     inputs: Annotated[tuple[object, ...], Meta(description="left out")] = ()

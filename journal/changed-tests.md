@@ -192,6 +192,9 @@ The expected failures that are not named here went as the same tests, and the ot
 | fleets that no host can carry | Not the same test. `up`, `run` and `cluster init` refuse the same files, but `load_fleet` does not, and a folder that has such a fleet still starts. | reading |
 | an analyst learns that a plain station is down | Its successors called no route. The old scenario is back, and asks the new route. | reading |
 | what is new after a removal; a killed stand-in | Each expected the bug, and now expects the fix as exactly. | reading |
+| a felling within the box of a later capture | Not the same test. It asked for a mark, and its successor accepts no data. The wrong answer is gone, and the old assertion is **an expected failure again**. | running the old test |
+| tiles that straddle the earlier ones | Their overlap must now have no data, where it had the upper tile's answer. It is as exact, and the product says less. | reading |
+| a calm seed with an announced outage | **Looser, and right.** A job that was moved for the outage may then be improved, for the same nodes. Such a plan is taken only if it is clearly sooner. | reading |
 
 Two rules were widened earlier, and were only read.
 

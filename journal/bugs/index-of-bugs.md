@@ -1,6 +1,6 @@
 # Every bug, by mechanism
 
-`scripts/bug_index.py` makes this list of 890 bugs from their pages.
+`scripts/bug_index.py` makes this list of 894 bugs from their pages.
 Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is the page to read first.
 
 - [Backup and restore](#backup-and-restore): 60
@@ -10,10 +10,10 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 - [Custody and second copies](#custody-and-second-copies): 60
 - [Disks and job records](#disks-and-job-records): 51
 - [Hosts and input files](#hosts-and-input-files): 32
-- [Imaging](#imaging): 92
+- [Imaging](#imaging): 95
 - [Leaders and shards](#leaders-and-shards): 32
 - [Orders and the catalogue](#orders-and-the-catalogue): 85
-- [Planning and repair](#planning-and-repair): 103
+- [Planning and repair](#planning-and-repair): 104
 - [Products on the ground](#products-on-the-ground): 50
 - [Retries and the API](#retries-and-the-api): 56
 - [Schedules and outages](#schedules-and-outages): 12
@@ -381,6 +381,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Damage to the cached coasts reached running nodes](coasts-were-mapped.md) | Lost data |
 | [A detector failed at the cost that its trial gave](tried-detector-failed-at-a-coarser-resolution.md) | Other broken promise |
 | [A detector's allowance shrank with its pixels](a-detectors-allowance-shrank-with-its-pixels.md) | Other broken promise |
+| [A detector's default limits left out its finds](a-detectors-limits-left-out-its-finds.md) | Other broken promise |
 | [A plug-in could not fill the grid that it was given](plug-in-grid-too-large.md) | Other broken promise |
 | [A plug-in with a counter was told that it needs near infrared](a-plug-ins-state-passed-for-near-infrared.md) | Other broken promise |
 | [A plug-in with short-lived threads was charged twice for its time](ended-thread-counted-as-sleep.md) | Other broken promise |
@@ -404,6 +405,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Freed heap hid a plug-in's memory](freed-heap-hid-a-plug-ins-memory.md) | Security hole, crash or hang |
 | [Looks that outgrew the records](looks-outgrew-the-records.md) | Security hole, crash or hang |
 | [A GFS file gave a clear sky](cloud-of-one-layer.md) | Wrong answer |
+| [A change since a joined product went back too far along its seams](a-joined-product-lost-its-layers.md) | Wrong answer |
 | [A change that was first under cloud was never shown](change-under-cloud-was-never-shown.md) | Wrong answer |
 | [A change was measured from its future](change-from-the-future.md) | Wrong answer |
 | [A detector missed the ships of a small tile](small-tile-got-finer-pixels.md) | Wrong answer |
@@ -461,7 +463,8 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [`--new` marks a change again once the product that first showed it is removed](a-last-look-goes-with-its-product.md) | Wrong answer |
 | [`--since KEY` looked back to that product's first capture for every tile](since-took-the-first-capture.md) | Wrong answer |
 | [`--since KEY` marked again what a late capture or a shared tile had shown](since-took-the-planned-times.md) | Wrong answer |
-| [`--since` goes by the boxes of captures, and not by their outlines (open)](since-goes-by-boxes-and-not-outlines.md) | Wrong answer |
+| [`--since` a product marked change again along its rim and its seams](since-marked-the-rim-of-a-product.md) | Wrong answer |
+| [`--since` went by the boxes of captures, and not by their outlines](since-goes-by-boxes-and-not-outlines.md) | Wrong answer |
 | [`change` by night reported lost vegetation](change-by-night.md) | Wrong answer |
 | [`change` compared a scene with its neighbour](change-against-a-neighbour.md) | Wrong answer |
 | [`change` found changes between equal scenes](equal-scenes-showed-change.md) | Wrong answer |
@@ -615,6 +618,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [A job lost its energy or its turn to a fault that was over before it came](flight-gaps.md) | Other broken promise |
 | [A job lost its energy or its turn to a host that had been down just before it came](host-was-down-before-a-booking.md) | Other broken promise |
 | [A job ran into a second cut that could be foreseen](later-slots-were-known-to-be-short.md) | Other broken promise |
+| [A job that found the stores full was offered no deadline, though one fitted](a-refusal-for-full-stores-had-no-offer.md) | Other broken promise |
 | [A job's data was freed before its end was logged](freed-before-the-end-was-logged.md) | Other broken promise |
 | [A job's tiles shared their tries](tiles-shared-their-tries.md) | Other broken promise |
 | [A late capture took another job's turn of the camera](a-late-capture-took-anothers-turn.md) | Other broken promise |

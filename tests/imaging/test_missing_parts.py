@@ -104,3 +104,11 @@ def test_a_join_can_tell_a_failed_part_from_ground_that_was_not_ordered() -> Non
         for it, its in ((whole, cuts[::2]), (partial, [*cuts[::2], cuts[1]]))
     ]
     assert jobs[0] != jobs[1]
+
+
+def test_no_fleet_takes_a_mosaic_whose_parameter_passes_for_its_missing_ground() -> None:
+    capture = {"id": "c", "op": "capture", "lat": 0, "lon": 0, "size_mb": 1}
+    mosaic, out = {"id": "m", "op": "mosaic", "inputs": ["c"]}, {"id": "o", "op": "downlink", "inputs": ["m"]}
+    assert job_for_any_fleet({"key": "k", "steps": [capture, mosaic, out]})
+    mosaic["parameters"] = {"missing": "x"}
+    assert job_for_any_fleet({"key": "k", "steps": [capture, mosaic, out]}) is None

@@ -435,8 +435,9 @@ def _parse_step(raw: object, place: str, fleet: Fleet | None) -> Step:
         fields["window"] = _parse_window(window, place)
     if "parameters" in fields:
         fields["parameters"] = given = parameters_of(fields["parameters"], place)
-        if fleet is not None and given:
-            arguments_of(step.op, fleet.ops[step.op].parameters if step.op in fleet.ops else {}, given, place)
+        if given and (fleet is not None or step.op == MOSAIC):  # A mosaic has none in any fleet.
+            known = fleet.ops[step.op].parameters if fleet and step.op in fleet.ops else {}
+            arguments_of(step.op, known, given, place)
     if missing := fields.pop("missing", None):
         if step.op != MOSAIC or fields["parameters"]:
             raise InputError(f"{place}: only a mosaic without `parameters` takes `missing`; remove that")

@@ -139,7 +139,11 @@ def _keys_in(file: str) -> tuple[str, str, str]:
 @lru_cache(maxsize=16)
 @_without_settings_in_environment()
 def _client(
-    settings: ProductStoreSettings, key_id: str, secret: str, token: str, silence_wall_s: float
+    settings: ProductStoreSettings,
+    key_id: str,
+    secret: str,
+    token: str,
+    silence_wall_s: float = FROZEN_WALL_S,
 ) -> S3Store:
     def keys() -> "S3Credential":
         return {

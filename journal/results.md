@@ -14,6 +14,16 @@ The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --le
 | processor seconds | 1,373; 1,306 to 1,379 | 1,248; 1,233 to 1,327 |
 | refused of 1,054 | 18; 14 to 18 | 17; 17 to 18 |
 
+The later fixes cost nothing that could be measured either. `b80540a9` and `27139445` played the same slice in turn, on a host whose other tenants held up the first three runs, which therefore do not count.
+The whole reference day, simulated at `c1666a14`, had a p95 of 63.4 minutes, with 11 refused and none late or failed.
+
+| each run, in its order | `b80540a9` | `27139445` |
+|---|---|---|
+| speed, of 120 | 60, 108, 120 | 97, 120, 120 |
+| p95 in minutes | 109.2, 96.0, 92.7 | 99.5, 90.0, 88.4 |
+| processor seconds | 2,411, 1,569, 1,258 | 1,674, 1,275, 1,095 |
+| refused; late | 17, 19, 16; none | 18, 14, 16; 0, 0, 1 |
+
 ## Lost data and secrets
 
 | bug | state | commit | what the fix cost, or what is left |
@@ -94,7 +104,7 @@ The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --le
 | products 3, 4, 9, record 6, K21 | fixed | `e85ae2c0` | Heavy layers capture what they really need. A detector's finds are limited to 500 kB for each capture. |
 | record 2; record 10 | fixed | `936f7c38`; `2195acf1` | |
 | pool 8, record 5 | fixed | `e2e4957a` | |
-| K11, K12 | fixed | `8fb39dd3`, `c56bafb5` | Each delivery lists its captures, at about 50 bytes each. A strip under cloud has no data. |
+| K11, K12 | no false change; **open** as no data where tiles overlap | `8fb39dd3`, `c56bafb5`, `b92287fc` | Each delivery lists its captures, at about 50 bytes each. An overlap that changed between its two captures has no data, which is less than 0.4.0's guide promised. |
 | K17; K20 | fixed | `2dc81575`; `0977bbc8` | |
 | outside 6; 7; 8 and 12 | fixed | `edfdcbab`; `db479ab0`; `174ec339` | A nameless time zone with summer time is refused. |
 | outside 13 | fixed for opportunities; **open** in the planner | `57af35d4` | That fix stops a fault test from meeting its fault. |
@@ -116,10 +126,12 @@ The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --le
 | The test of replaced sites, which failed once at `e6ae218d` | fixed | | [A prompted copy was not counted](bugs/a-prompted-copy-was-not-counted.md). |
 | K64, for a late capture | fixed | `8fb39dd3` | |
 | Tests that the store's bin had eased | fixed | `f22d6151` | By a second reading they are as strict as in 0.4.0, but that each deletion in the cluster's test has two waits in place of one. |
-| machines 4 | fixed | `be9fc182` | Nodes log a peer's lead. It was tested on doctored records and real radios, and not on machines with wrong clocks. |
+| machines 4 | fixed, but **too widely** | `be9fc182` | Nodes log a peer's lead, and the check allows for the greatest between any two. It was tested on doctored records and real radios, and not on machines with wrong clocks. |
+| K63 | fixed | `54f30697` | A cut's record has its links, and both waivers are gone. |
 | K59; K62 | fixed; fixed for the default policy | `275b1609`; `378326de` | |
 | K67, K69 | **partly open** | `be9fc182` | Other and late clients, healthy sites and late faults are fixed, at 2 kB of log for each job. A paused sender, a restored cluster, a true `slow_step` and a store's outage are not. |
-| K60, K61, K65, K68, K70 to K73 | **open** | | |
+| K70 | **open** | | 804 new seeds of every family were played at six commits, and three failed. One is fixed in the swarm, and two are known issues. The six seeds that were expected failures now pass or are scenarios, and 4400372 was never traced. |
+| K60, K61, K65, K68, K71 to K73 | **open** | | By [a second reading](changed-tests.md), the check also flags no job that ends over four hours late, and believes a declared `struck`. |
 | K50 | **open** | | The day in daylight has a p95 of 187.9 minutes at `295d0056`. [One rule](the-tail-of-a-day-in-daylight.md) reached 184.9, and was taken back. |
 | K76 | **open** | | [The targets of speed are missed](the-leader-by-duty.md). |
 | The pool's seeded test, which failed once at `be5bfc6d` | fixed | | The pool paused for a real quarter of a second after a lost call, which can be a day of that test's world, so an order missed its deadline. It failed 4 of about 1,600 runs, and none of about 1,400 with that pause as one turn. |
@@ -131,7 +143,7 @@ The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --le
 | test | at | finds | state |
 |---|---|---|---|
 | core | `08fb9c93` | 5 | 1 and 4, large steps that crashed sites, are fixed in `8eacbdf1` and `65a855ff`, at 10 ms for each 16 MB that a step takes. 3 and 5 are fixed. 2 is fixed in `0577b6eb`. |
-| clients | `08fb9c93` | 9 | 1 to 8 are fixed, in `273b7445`, `8f1f96a2`, `2cc14d19`, `34a31284` and `6a6ab018`. 9 is fixed in `b98c500f`, but for **a job and an order that come at the same moment.** |
+| clients | `08fb9c93` | 9 | 1 to 8 are fixed, in `273b7445`, `8f1f96a2`, `2cc14d19`, `34a31284` and `6a6ab018`. 9 is fixed in `b98c500f` and `ca20d262`. |
 | ops, the operator's tools | `08fb9c93` | 5 | 1 to 4 are fixed, in `b5b9ff73`, `63a00a5b` and `f982f9d5`. 5 is fixed in `7dd98509`. |
 | pixels2, the fixes of products | `7491c7ea` | 8 | All are fixed, in `47b450ad`, `b781a140` and `ac05d213`. Three further cases of mixed scenes are fixed in `b0a2baa5`, which has had no independent test. |
 | store2, the fixes of stores and backups | `9b3eb3a6` | 6 | All are fixed in `9c7f76ff`. Three were new with the fixes, and two of those lost data. |
@@ -142,9 +154,11 @@ The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --le
 | t-data, the fixes for data and secrets | `db6d9ba3` | 4 | All are fixed, in `b4e8cfe6`, `8ad3ca05` and `efaa427e`, and their scripts hold. 2 was new with `58050444`, and lost data. A job from the console now waits for a read of the tokens. Those fixes have had no independent test. |
 | t-speed, the work on speed and the bound | `ae602ef8` | 3 | All were new with the bound: it turned jobs away from a cluster that was idle. They are fixed up to `39d3dbd6`, which has had no independent test, and their scripts hold. That of find 2 may no longer begin a bound. Two fault checks held, one under `hosts`. |
 | t-core, the core under load | `b80540a9` | 2 | Both were in the bound, and are fixed in `3e0e51a3` and `22d9464b`. Its own record of clients' requests broke no promise in three runs. |
-| t-clients, the console and products | `b80540a9` | 8 | All are fixed, in `1ffa669b`, `08da97d2`, `7f9bfbdc`, `93927c9d` and `a6dec82c`, but that a VRT does not mark a missing part. A slow step now makes its job late, where a rerun might have been on time. |
+| t-clients, the console and products | `b80540a9` | 8 | They are fixed in `1ffa669b`, `08da97d2`, `7f9bfbdc`, `93927c9d` and `a6dec82c`, but for **several slow steps in orbit,** and that a VRT does not mark a missing part. A slow step now makes its job late, where a rerun might have been on time. |
 | t-ops, the operator's tools | `b80540a9` | 5 | All are fixed, in `3a618259`, `63e80778`, `9bdeaaa4`, `b37ca3ff` and `f8376145`. One made a restore drop products. A hung store now holds a large upload for up to half an hour. |
 | t-data again, the fixes for data | `c1666a14` | 3 | None was new. 1 and 3 are fixed in `1caf30e7` and `607e4e6e`, with no independent test, and the script of 3 was not played again. 2 is the rest of K22. |
+| t-orders, the fixes for orders and readers | `c1666a14` | 4, and a lead | One was new, and two were what fixes had left. All are fixed, in `ca20d262`, `d5559c61`, `83dd990f`, `76632ace` and `b92287fc`, with no independent test. |
+| t-lag, the fixes for lag and slow steps | `397822af` | 2 | A 500 for an invalid job was new, and is fixed. **Slow steps in orbit are open.** It could not confirm that guards grow. |
 
 The fault check was run three times at `f982f9d5`, and **none of the runs held.** Seed 7741, with shared tiles, broke `trail` and `backup`, whose cause is [undone](bugs/cells-left-the-audit-trail.md), and `capture-terms` for record 9.
 Seed 77031 broke `capture-terms`, probably because its client overstated its wait. Seed 77032 broke `two-copies` for a product that the second site had logged as `kept`, which that rule does not read. None was run again.

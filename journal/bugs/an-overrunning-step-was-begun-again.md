@@ -19,3 +19,5 @@ The first guess, by reading, was that the planner always preferred a new attempt
 **Cost.** A job whose last steps are slow on one node only is now late, where another attempt elsewhere might have been on time.
 
 **Test.** `tests/simulation/test_overrunning_steps.py`.
+
+**What is left.** Independent testing of this fix (model-run) found that a job with three slow tiles in orbit still begins them again, and can fail. A step no longer counts as running once its satellite's guess of its end has passed. A running step's output can also lose every holder, which is not traced. No fix was tried: see `tests/known_issues/test_slow_tiles.py`.

@@ -1,6 +1,6 @@
 # Every bug, by mechanism
 
-`scripts/bug_index.py` makes this list of 894 bugs from their pages.
+`scripts/bug_index.py` makes this list of 895 bugs from their pages.
 Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is the page to read first.
 
 - [Backup and restore](#backup-and-restore): 60
@@ -15,7 +15,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 - [Orders and the catalogue](#orders-and-the-catalogue): 85
 - [Planning and repair](#planning-and-repair): 104
 - [Products on the ground](#products-on-the-ground): 50
-- [Retries and the API](#retries-and-the-api): 56
+- [Retries and the API](#retries-and-the-api): 57
 - [Schedules and outages](#schedules-and-outages): 12
 - [Security](#security): 28
 - [The check and the tests](#the-check-and-the-tests): 46
@@ -794,6 +794,7 @@ Mechanisms and harms are model-labelled. [What the bugs taught](README.md) is th
 | [Unread streams of changes took gigabytes](unread-streams-took-gigabytes.md) | Other broken promise |
 | [A client that ignored `Retry-After` delayed everybody](turning-away-took-the-processor.md) | Security hole, crash or hang |
 | [A lack of files crashed a site](a-lack-of-files-crashed-a-site.md) | Security hole, crash or hang |
+| [A mosaic with a parameter named `missing` got 500](a-mosaics-parameter-got-500.md) | Security hole, crash or hang |
 | [A start without a date in UTC got 500](an-odd-start-got-500.md) | Security hole, crash or hang |
 | [An acknowledgement was counted twice](an-acknowledgement-counted-twice.md) | Security hole, crash or hang |
 | [An old ETag crashed each leader in turn](an-old-etag-crashed-the-leader.md) | Security hole, crash or hang |

@@ -15,7 +15,7 @@ The command was `python -m benchmarks main_job --from-hour 13.5 --hours 1.5 --le
 | refused of 1,054 | 18; 14 to 18 | 17; 17 to 18 |
 
 The later fixes cost nothing that could be measured either. `b80540a9` and `27139445` played the same slice in turn, on a host whose other tenants held up the first three runs, which therefore do not count.
-The whole reference day, simulated at `c1666a14`, had a p95 of 63.4 minutes, with 11 refused and none late or failed.
+The whole reference day, simulated at `c1666a14`, had a p95 of 63.4 minutes, with 11 refused and none late or failed, and the check held.
 
 | each run, in its order | `b80540a9` | `27139445` |
 |---|---|---|
@@ -45,7 +45,7 @@ The whole reference day, simulated at `c1666a14`, had a p95 of 63.4 minutes, wit
 | The four leads of custody | fixed | `4ead4e40`, `a489860c`, `623bc1d8` | A late piece and a waiting product are read once more. |
 | K5; K6; K15 | fixed | `051a8403`; `e063166c`; `51d788f1` | A report has one more field, and the removal of an etcd member takes three more entries. |
 | K9 | fixed, but for **another row's write to the same page** | `9f43ab9e`, `8ad3ca05`, `d5884f75` | A damaged piece keeps its room until its job ends. [The rest](bugs/setting-a-piece-aside-spoiled-it.md) was weighed only on paper. |
-| K4 | **open** | `0ac59945` | It is [traced](outputs-that-lose-every-copy.md) to contacts and room, and no fix was tried. |
+| K4 | **open** | `0ac59945` | It is [traced](outputs-that-lose-every-copy.md) to contacts and room, and no fix was tried. The seed of its expected failure has since moved off the bug. |
 | K8 | not shown again | `0ac59945` | Its record is gone, and no output was lost in a whole day at `295d0056`. |
 | outside 3, 9 | fixed | `ba7b5d28` | A site on one's own machine is no longer reached through a proxy. |
 | outside 11 | fixed | `c8ec7170` | All kernels compile once more. |
@@ -136,6 +136,7 @@ The whole reference day, simulated at `c1666a14`, had a p95 of 63.4 minutes, wit
 | K76 | **open** | | [The targets of speed are missed](the-leader-by-duty.md). |
 | The pool's seeded test, which failed once at `be5bfc6d` | fixed | | The pool paused for a real quarter of a second after a lost call, which can be a day of that test's world, so an order missed its deadline. It failed 4 of about 1,600 runs, and none of about 1,400 with that pause as one turn. |
 | Two tests that counted calls, of which one failed once | fixed | | They also counted the finalizers of other tests' garbage, or so we infer. `tests/calls.py` now stops the collector. |
+| Two tests of the object store, whose set-up failed at `9ac3dbd8` | fixed | | It calls the store's client directly, which had got a further argument. |
 | K74, K75 | no bug | | |
 
 ## What independent testing found
